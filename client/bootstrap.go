@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -19,14 +20,19 @@ func FetchBootstrap(ctx context.Context, httpClient *http.Client, gatewayURL str
 	return fetchDocument(httpClient, request, control.ParseBootstrap)
 }
 
-// orderRegions moves the region named home to the front.
+// orderRegions moves the region named home to the front, unless home is empty.
 func orderRegions(regions []control.Region, home string) ([]control.Region, error) {
-	var names []string
-	for index, region := range regions {
-		if home == "" || region.Name == home {
-			return slices.Concat(regions[index:index+1], regions[:index], regions[index+1:]), nil
-		}
+	names := listRegionNames(regions)
+	index := slices.Index(names, cmp.Or(home, names[0]))
+	if index < 0 {
+		return nil, fmt.Errorf("region is %q, expected one of %q", home, names)
+	}
+	return slices.Concat(regions[index:index+1], regions[:index], regions[index+1:]), nil
+}
+
+func listRegionNames(regions []control.Region) (names []string) {
+	for _, region := range regions {
 		names = append(names, region.Name)
 	}
-	return nil, fmt.Errorf("region is %q, expected one of %q", home, names)
+	return names
 }

@@ -54,6 +54,10 @@ func (v *Viewer) emitEvent(event Event) {
 
 func (v *Viewer) publishStatistics(now time.Time) {
 	source := v.engine.GetStatistics()
+	var region string
+	if source.Path.Remote.IsValid() {
+		region = v.entries[source.Region].name
+	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.statistics = v.earlierStatistics.addTotalsTo(Statistics{
@@ -63,7 +67,7 @@ func (v *Viewer) publishStatistics(now time.Time) {
 		ReceivedPacketCount: source.Playout.PacketCount, LostPacketCount: source.Playout.LostPacketCount,
 		BufferDelay: source.Playout.BufferDelay, LinkBitrate: source.Playout.Bitrate,
 		JoinCount: source.JoinCount, RestartCount: source.RestartCount, ResumeCount: source.ResumeCount,
-		Relay: source.Path.Remote, TCP: source.Path.TCP, RTT: source.RTT, TicketCount: source.TicketCount,
+		Relay: source.Path.Remote, Region: region, TCP: source.Path.TCP, RTT: source.RTT, TicketCount: source.TicketCount,
 		IsVideoSuspended: v.engine.IsVideoSuspended(now),
 		Delay:            source.Playout.Delay, PresentationDelay: source.Playout.PresentationDelay,
 	})

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/support/hedge"
 	"github.com/liverelay/liverelay/internal/support/httpclient"
 )
 
@@ -53,6 +54,7 @@ func fetchDocument[T any](
 	document, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxBootstrapSize))
 	if response.StatusCode != http.StatusOK {
 		err = fmt.Errorf("%s: %.200q", response.Status, bytes.TrimSpace(document))
+		err = hedge.MarkFinalStatus(err, response.StatusCode)
 	}
 	if err == nil {
 		_, err = parse(document)

@@ -20,7 +20,8 @@ import (
 type Options struct {
 	// Bootstrap is the JSON document from FetchBootstrap.
 	Bootstrap []byte
-	// Region names the home region, and defaults to the document's first. The other regions are fallbacks.
+	// Region names the home region. It defaults to that of Pass, and without one to the nearest, which the Viewer
+	// measures. The other regions are fallbacks.
 	Region string
 	Show   string
 	// Token is a viewer JWT for Show.
@@ -84,7 +85,7 @@ const (
 	// EventRefusal reports that a relay did not admit an attempt. Reason is its status, such as redirect,
 	// retry_after or no_quorum. The Viewer retries by itself.
 	EventRefusal EventKind = "refusal"
-	// EventPassIgnored reports in Reason that Options.Pass is malformed, or for another show or region.
+	// EventPassIgnored reports in Reason that Options.Pass is malformed, or for another show or an unknown region.
 	EventPassIgnored EventKind = "pass_ignored"
 	// EventLookupFailure reports in Reason why a DNS name of the bootstrap document did not resolve.
 	EventLookupFailure EventKind = "lookup_failure"
@@ -127,10 +128,11 @@ type Statistics struct {
 	ReceivedPacketCount, LostPacketCount uint64
 	JoinCount, RestartCount, ResumeCount int
 
-	// Relay is the zero value while there is no connection.
-	Relay netip.AddrPort
-	TCP   bool
-	RTT   time.Duration
+	// Relay and its Region are zero values while there is no connection.
+	Relay  netip.AddrPort
+	Region string
+	TCP    bool
+	RTT    time.Duration
 	// BufferDelay is the part of Delay that media spends in the Viewer's buffer.
 	BufferDelay time.Duration
 	// CaptureTime belongs to the latest displayed frame, and Delay is the time from it to that frame's presentation.

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
@@ -30,21 +31,17 @@ func FetchPass(ctx context.Context, httpClient *http.Client, gatewayURL, show, t
 // history lets each Viewer of the process start from what the earlier ones have measured.
 var history viewer.History
 
-// loadPass sets v.pass, or reports why the Viewer joins without Options.Pass.
-func (v *Viewer) loadPass() {
-	if len(v.options.Pass) == 0 {
-		return
+// parsePass returns Options.Pass if it is usable in one of the regions with regionNames, and nil without one.
+func (o *Options) parsePass(regionNames []string) (*control.PassDocument, error) {
+	if len(o.Pass) == 0 {
+		return nil, nil
 	}
-	pass, err := control.ParsePassDocument(v.options.Pass)
-	if err == nil && (pass.Show != v.options.Show || pass.Region != v.homeRegion) {
-		err = fmt.Errorf("pass is for show %q in region %q, expected show %q in region %q",
-			pass.Show, pass.Region, v.options.Show, v.homeRegion)
+	pass, err := control.ParsePassDocument(o.Pass)
+	if err == nil && (pass.Show != o.Show || !slices.Contains(regionNames, pass.Region)) {
+		return nil, fmt.Errorf("pass is for show %q in region %q, expected show %q in one of the regions %q",
+			pass.Show, pass.Region, o.Show, regionNames)
 	}
-	if err != nil {
-		v.emitEvent(Event{Kind: EventPassIgnored, Reason: err.Error()})
-		return
-	}
-	v.pass = pass
+	return pass, err
 }
 
 // identifyNetwork tells history the local address from which the system reaches relay. It sends nothing.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net/netip"
@@ -21,13 +22,14 @@ import (
 
 // Viewer plays one show. Its methods are safe for concurrent use, and only Run blocks.
 type Viewer struct {
-	options    Options
-	homeRegion string
-	trust      *viewer.Trust
-	lookupHost func(ctx context.Context, network, host string) ([]netip.Addr, error)
-	listen     func(udpio.Options) (datagramConn, error)
-	goroutines sync.WaitGroup
-	socket     atomic.Pointer[socket]
+	options Options
+	// regionNames has the indexes of entries at the start.
+	regionNames []string
+	trust       *viewer.Trust
+	lookupHost  func(ctx context.Context, network, host string) ([]netip.Addr, error)
+	listen      func(udpio.Options) (datagramConn, error)
+	goroutines  sync.WaitGroup
+	socket      atomic.Pointer[socket]
 
 	hasRun, isNetworkChanged, needsKeyframe atomic.Bool
 	// Pause sets both. needsLeave stays set until the goroutine of Run has seen it.
@@ -45,8 +47,9 @@ type Viewer struct {
 
 	// The goroutine of Run owns the remaining fields.
 	entries entryTable
-	// pass is nil unless Options.Pass is usable.
-	pass *control.PassDocument
+	// pass is nil unless Options.Pass is usable. passErr is the reason for ignoring one.
+	pass    *control.PassDocument
+	passErr error
 	// engine is nil until the home region has an address or fallbackTime has come, and after a pause.
 	engine       *viewer.Engine
 	fallbackTime time.Time
@@ -81,12 +84,17 @@ func New(options Options) (*Viewer, error) {
 	if err != nil {
 		return nil, err
 	}
-	regions, err := orderRegions(bootstrap.Regions, options.Region)
+	v := &Viewer{options: options, token: options.Token, lookupHost: lookUpHost, listen: listenUDP}
+	names := listRegionNames(bootstrap.Regions)
+	home := history.FindNearestRegion(names)
+	if v.pass, v.passErr = options.parsePass(names); v.pass != nil {
+		home = v.pass.Region
+	}
+	regions, err := orderRegions(bootstrap.Regions, cmp.Or(options.Region, home))
 	if err != nil {
 		return nil, err
 	}
-	v := &Viewer{options: options, token: options.Token, lookupHost: lookUpHost, listen: listenUDP}
-	v.homeRegion = regions[0].Name
+	v.regionNames = listRegionNames(regions)
 	v.maxBitrate.Store(int64(options.MaxBitrate))
 	v.resumeSignal = make(chan struct{}, 1)
 	v.audio.renderer = audio.NewRenderer()
@@ -116,7 +124,9 @@ func (v *Viewer) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, v.wakeLoop)()
 	defer v.stopEngine(ctx)
 
-	v.loadPass()
+	if v.passErr != nil {
+		v.emitEvent(Event{Kind: EventPassIgnored, Reason: v.passErr.Error()})
+	}
 	v.lookupTime = time.Now()
 	v.fallbackTime = v.lookupTime.Add(homeLookupDelay)
 	for ctx.Err() == nil {
@@ -205,6 +215,7 @@ func (v *Viewer) startEngine(ctx context.Context, now time.Time) {
 	config := viewer.Config{
 		Regions: regions, Trust: v.trust, Show: v.options.Show, Token: v.token, Seed: rand.Uint64(),
 		CanRefreshToken: v.options.RefreshToken != nil, TrustRefreshTimeout: trustRefreshTimeout,
+		RegionNames: v.regionNames, MeasuresRegions: v.options.Region == "" && v.pass == nil,
 		Pass: v.pass, History: &history, IsPreparation: v.isPreparing,
 		OnEvent: func(event viewer.Event) { v.handleEvent(ctx, event) },
 	}

@@ -75,6 +75,8 @@ type Statistics struct {
 	VideoFrameCount, ReceivedByteCount                           int64
 	FreezeCount, JoinCount, RestartCount, ResumeCount            int
 	IsVideoSuspended                                             bool
+	// Region is empty while there is no connection.
+	Region string
 	// CaptureTimeMicros is 0 before the first picture.
 	CaptureTimeMicros, DelayMillis, PresentationDelayMillis int64
 }
@@ -205,7 +207,7 @@ func (p *Player) GetStatistics() *Statistics {
 		FreezeMillis: source.FreezeTime.Milliseconds(), RoundTripMillis: source.RTT.Milliseconds(),
 		VideoFrameCount: int64(source.VideoFrameCount), ReceivedByteCount: int64(source.ReceivedByteCount),
 		FreezeCount: source.FreezeCount, JoinCount: source.JoinCount, RestartCount: source.RestartCount, ResumeCount: source.ResumeCount,
-		IsVideoSuspended: source.IsVideoSuspended, CaptureTimeMicros: max(source.CaptureTime.UnixMicro(), 0),
+		Region: source.Region, IsVideoSuspended: source.IsVideoSuspended, CaptureTimeMicros: max(source.CaptureTime.UnixMicro(), 0),
 		DelayMillis: source.Delay.Milliseconds(), PresentationDelayMillis: source.PresentationDelay.Milliseconds(),
 	}
 }

@@ -25,10 +25,10 @@ const (
 )
 
 type watchCommand struct {
-	Gateway  string        `required:"" placeholder:"URL" help:"Gateway that serves the bootstrap document and the pass."`
+	Gateway  []string      `required:"" sep:"none" placeholder:"URL" help:"Gateway that serves the bootstrap document and the pass. Repeat it for other regions, the nearest first."`
 	Show     string        `required:"" placeholder:"NAME" help:"Show to watch."`
 	Token    string        `required:"" placeholder:"JWT" help:"Viewer token for the show."`
-	Region   string        `placeholder:"NAME" help:"Home region. The default is the first in the bootstrap document."`
+	Region   string        `placeholder:"NAME" help:"Home region. The default is that of the gateway that issues the pass."`
 	Duration time.Duration `placeholder:"10s" help:"Stop after this time. The default is to run until interrupted."`
 	Output   string        `placeholder:"FILE" help:"Write the show to this file; - is standard output."`
 	Format   *string       `enum:"mpegts,h264" placeholder:"mpegts|h264" help:"Write both tracks as MPEG-TS, or the video as Annex B H.264. The default is mpegts for FILE.ts, and otherwise h264."`
@@ -53,15 +53,18 @@ func (c watchCommand) Run(ctx context.Context) (err error) {
 	if c.Format != nil && c.Output == "" {
 		return errors.New("--format requires --output; use --output - for standard output")
 	}
-	fetchBootstrap := func(ctx context.Context) ([]byte, error) {
-		return client.FetchBootstrap(ctx, &http.Client{Timeout: bootstrapTimeout}, c.Gateway)
+	gateways, err := client.NewGateways(&http.Client{Timeout: bootstrapTimeout}, c.Gateway...)
+	if err != nil {
+		return err
 	}
-	bootstrap, err := fetchBootstrap(ctx)
+	bootstrap, err := gateways.FetchBootstrap(ctx)
 	if err != nil {
 		return err
 	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	pass, err := client.FetchPass(ctx, &http.Client{Timeout: passTimeout}, c.Gateway, c.Show, c.Token)
+	passCtx, cancelPass := context.WithTimeout(ctx, passTimeout)
+	pass, err := gateways.FetchPass(passCtx, c.Show, c.Token)
+	cancelPass()
 	if err != nil {
 		logger.Info("no_pass", "reason", err)
 	}
@@ -74,7 +77,7 @@ func (c watchCommand) Run(ctx context.Context) (err error) {
 		targetDelay = playout.MaxTargetDelay // A recording must not drop audio to get closer to live.
 	}
 	viewer, err := client.New(client.Options{
-		Bootstrap: bootstrap, RefreshBootstrap: fetchBootstrap, Region: c.Region, Show: c.Show, Token: c.Token,
+		Bootstrap: bootstrap, RefreshBootstrap: gateways.FetchBootstrap, Region: c.Region, Show: c.Show, Token: c.Token,
 		Pass: pass, TargetDelay: targetDelay, OnFrame: sink.writeFrame, OnEvent: sink.logEvent,
 	})
 	if err != nil {

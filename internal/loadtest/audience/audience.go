@@ -20,6 +20,7 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 	"github.com/liverelay/liverelay/internal/native/control"
 	sdk "github.com/liverelay/liverelay/internal/native/viewer"
+	"github.com/liverelay/liverelay/internal/support/hedge"
 	"github.com/liverelay/liverelay/internal/webrtc/peer"
 )
 
@@ -73,8 +74,8 @@ type Audience struct {
 	population         population
 	relaysByAddress    map[netip.AddrPort]*Relay
 	trust              *sdk.Trust
-	// passClients are those of the app's backend, by region. Their paths are not shaped.
-	passClients [][]*passClient
+	// passServers are those of the app's backend, by region. Their paths are not shaped.
+	passServers [][]*hedge.Server[*passClient]
 	// certificate is the DTLS certificate of all WHEP viewers.
 	certificate *tls.Certificate
 	// showViewerCounts is indexed by region, then by show.
@@ -109,12 +110,12 @@ func New(options Options) (*Audience, error) {
 	for _, worker := range options.Workers {
 		a.groups = append(a.groups, &group{Audience: a, worker: worker})
 	}
-	a.passClients = make([][]*passClient, len(options.GatewayURLs))
+	a.passServers = make([][]*hedge.Server[*passClient], len(options.GatewayURLs))
 	for index, urls := range options.GatewayURLs {
 		for _, url := range urls {
-			a.passClients[index] = append(a.passClients[index], &passClient{
+			a.passServers[index] = append(a.passServers[index], &hedge.Server[*passClient]{Target: &passClient{
 				address: strings.TrimPrefix(url, "https://"), tlsConfig: options.TLSConfig, slots: make(chan struct{}, backendConnectionCount),
-			})
+			}})
 		}
 	}
 	var err error

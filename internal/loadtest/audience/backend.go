@@ -1,6 +1,7 @@
 package audience
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net/netip"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/support/hedge"
 )
 
 const (
@@ -28,23 +30,54 @@ var mismatchedAddress = netip.MustParseAddr("192.0.2.1")
 func (a *Audience) fetchPass(
 	region int, show string, address netip.Addr, token string,
 ) (string, *control.PassDocument, error) {
-	// As behind a load balancer, the gateway with the fewest open requests gets the next. A dead one thus gets few.
-	client := slices.MinFunc(a.passClients[region-1], func(x, y *passClient) int { return len(x.slots) - len(y.slots) })
-	// An overloaded backend must not work for taps that have gone on without a pass.
-	select {
-	case client.slots <- struct{}{}:
-		defer func() { <-client.slots }()
-	case <-time.After(passTimeout):
-		return "", nil, context.DeadlineExceeded
+	type result struct {
+		token string
+		pass  *control.PassDocument
 	}
-	if token == "" {
-		var err error
-		if token, err = a.SignAddressedToken(show, address); err != nil {
-			return "", nil, err
+	fetched, err := hedge.Call(context.Background(), a.orderPassServers(region),
+		func(_ context.Context, client *passClient) (fetched result, err error) {
+			// An overloaded backend must not work for taps that have gone on without a pass.
+			select {
+			case client.slots <- struct{}{}:
+				defer func() { <-client.slots }()
+			case <-time.After(passTimeout):
+				return fetched, context.DeadlineExceeded
+			}
+			if fetched.token = token; token == "" {
+				if fetched.token, err = a.SignAddressedToken(show, address); err != nil {
+					return fetched, hedge.MarkFinal(err)
+				}
+			}
+			fetched.pass, err = client.fetchPass(show, fetched.token)
+			return fetched, err
+		})
+	return fetched.token, fetched.pass, err
+}
+
+// orderPassServers returns the gateways of region, and then those of the other regions by distance. As behind a load
+// balancer, a region's gateway with the fewest open requests is first.
+func (a *Audience) orderPassServers(region int) (servers []*hedge.Server[*passClient]) {
+	for _, next := range a.sortRegions(region) {
+		servers = append(servers, a.passServers[next-1]...)
+		slices.SortStableFunc(servers[len(servers)-len(a.passServers[next-1]):], func(x, y *hedge.Server[*passClient]) int {
+			return len(x.Target.slots) - len(y.Target.slots)
+		})
+	}
+	return servers
+}
+
+// sortRegions returns region, and then the others with gateways by their round trip from it, as an operator lists them.
+func (s *Service) sortRegions(region int) []int {
+	regions := []int{region}
+	for index := range s.GatewayURLs {
+		if index+1 != region {
+			regions = append(regions, index+1)
 		}
 	}
-	pass, err := client.fetchPass(show, token)
-	return token, pass, err
+	slices.SortStableFunc(regions[1:], func(x, y int) int {
+		return cmp.Compare(s.GetBackboneRTT(region, x), s.GetBackboneRTT(region, y))
+	})
+	return regions
 }
 
 // newTapRandom returns a random stream for the viewer's tap with tapNumber, which counts from 1.

@@ -141,7 +141,7 @@ func (v *viewer) keepOnOwnHost(config *sdk.Config) {
 		return
 	}
 	config.SkipPlacement = true
-	if config.Pass != nil {
+	if config.Pass != nil && config.Pass.Region == config.RegionNames[0] {
 		config.Pass.Relays = entries
 	}
 	config.Regions[0] = nil
@@ -152,9 +152,14 @@ func (v *viewer) keepOnOwnHost(config *sdk.Config) {
 		return
 	}
 	config.ReplaceAlternates = func(named []control.Relay) []control.Relay {
-		if local := v.listLocalRelays(len(named)); len(local) > 0 {
+		if local := v.listLocalRelays(len(named)); len(local) > 0 && v.isInOwnRegion(named[0]) {
 			return local
 		}
 		return named
 	}
+}
+
+func (v *viewer) isInOwnRegion(named control.Relay) bool {
+	relay := v.relaysByAddress[named.Addresses[0]]
+	return relay == nil || relay.Region == v.record.Region
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/support/hedge"
 )
 
 // passClient requests passes from one gateway over keep-alive connections, on the caller's goroutine. An
@@ -52,7 +53,8 @@ func (c *passClient) fetchPass(show, token string) (*control.PassDocument, error
 		}
 		c.releaseConnection(connection)
 		if response.StatusCode != http.StatusOK {
-			return nil, fmt.Errorf("gateway %s returned status %s, expected 200", c.address, response.Status)
+			err = fmt.Errorf("gateway %s returned status %s, expected 200", c.address, response.Status)
+			return nil, hedge.MarkFinalStatus(err, response.StatusCode)
 		}
 		return control.ParsePassDocument(body)
 	}

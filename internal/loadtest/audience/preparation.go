@@ -63,7 +63,7 @@ func (v *viewer) startPreparation(now time.Time) {
 	config := sdk.Config{
 		Regions: v.drawEntries(false), KeepEntryOrder: true, Trust: v.trust, Show: v.ShowNames[next.show-1],
 		Token: next.token, Pass: next.pass, Seed: v.random.Uint64(), History: &v.history, IsPreparation: true,
-		OnKeys: v.recordKeys,
+		RegionNames: v.listRegionNames(), OnKeys: v.recordKeys,
 	}
 	v.keepOnOwnHost(&config)
 	next.engine = newPhoneEngine(now, v.clockError, config)

@@ -20,7 +20,7 @@ type Config struct {
 	Regions [][]netip.AddrPort
 	// RegionNames has the indexes of Regions, and may be shorter. History and Pass refer to a region by its name.
 	RegionNames []string
-	// MeasuresRegions makes the first region that answers the home region, unless History has measured Regions[0].
+	// MeasuresRegions makes the nearest region the home region: History's, or else the first that answers.
 	MeasuresRegions bool
 	// KeepEntryOrder starts at each region's first entry instead of a random one.
 	KeepEntryOrder bool

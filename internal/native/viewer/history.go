@@ -38,9 +38,13 @@ func (h *History) SetNetwork(network any) {
 }
 
 // FindNearestRegion returns the one of names with the shortest measured round trip, or "" if none has been measured.
-func (h *History) FindNearestRegion(names []string) (nearest string) {
+func (h *History) FindNearestRegion(names []string) string {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	return h.findNearestRegion(names)
+}
+
+func (h *History) findNearestRegion(names []string) (nearest string) {
 	for _, name := range names {
 		if rtt, ok := h.regionRTTs[name]; ok && (nearest == "" || rtt < h.regionRTTs[nearest]) {
 			nearest = name
@@ -52,6 +56,10 @@ func (h *History) FindNearestRegion(names []string) (nearest string) {
 func (h *History) loadRegions(now time.Time, d *directory) {
 	for region, name := range d.config.RegionNames {
 		d.getEstimate(region).rtt = h.regionRTTs[name]
+	}
+	if d.config.MeasuresRegions {
+		d.homeRegion, _ = d.findRegion(h.findNearestRegion(d.config.RegionNames))
+		d.setRegion(d.homeRegion)
 	}
 	if region, ok := d.findRegion(h.fallbackRegion); ok && region != d.homeRegion && now.Sub(h.fallbackTime) < pathStatusLifetime {
 		d.fallbackRegion = &region

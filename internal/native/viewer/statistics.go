@@ -23,8 +23,9 @@ type Statistics struct {
 	// FirstFrameTime is the time from New to the first video frame.
 	FirstFrameTime time.Duration
 
-	// Path is the zero value while there is no connection.
+	// Path is the zero value while there is no connection. Region is its index in Config.Regions.
 	Path        udpio.Path
+	Region      int
 	RTT         time.Duration
 	TicketCount int
 	Playout     receiver.Statistics
@@ -37,7 +38,7 @@ func (e *Engine) GetStatistics() Statistics {
 	statistics.TicketCount = e.session.countTickets()
 	statistics.Playout = e.playout.Statistics()
 	if c := e.playingConnection(); c != nil {
-		statistics.Path = c.subject.Path
+		statistics.Path, statistics.Region = c.subject.Path, c.region
 	}
 	return statistics
 }
