@@ -29,7 +29,7 @@ type runningViewer struct {
 }
 
 func (c sdkCluster) runViewer(token string) *runningViewer {
-	viewer, err := client.New(client.Options{Bootstrap: c.fetchBootstrap(), Show: sdkShow, Token: token})
+	viewer, err := client.New(client.Options{Bootstrap: c.fetchBootstrap(), Region: c.getFirstRegion(), Show: sdkShow, Token: token})
 	requireNoError(c.t, err)
 	running := &runningViewer{viewer, c.t, token, make(chan error, 1)}
 	go func() { running.result <- viewer.Run(c.t.Context()) }()

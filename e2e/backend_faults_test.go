@@ -53,7 +53,7 @@ func (c sdkCluster) requireCueStored(node *localcluster.Node, id, data string, t
 func (c sdkCluster) recordCueIDs() textSource {
 	var log eventLog
 	viewer, err := client.New(client.Options{
-		Bootstrap: c.fetchBootstrap(), Show: sdkShow, Token: signToken(c.t, c.Cluster, sdkShow, auth.RoleViewer),
+		Bootstrap: c.fetchBootstrap(), Region: c.getFirstRegion(), Show: sdkShow, Token: signToken(c.t, c.Cluster, sdkShow, auth.RoleViewer),
 		OnVideo: func(client.VideoFrame) {}, OnCue: func(cue client.Cue) { log.addEvent(cue.ID) },
 	})
 	requireNoError(c.t, err)

@@ -185,6 +185,7 @@ func (c sdkCluster) recordSDKShow() (*client.Viewer, *showRecorder) {
 	var frames []client.Frame
 	viewer, err := client.New(client.Options{
 		Bootstrap:         c.fetchBootstrap(),
+		Region:            c.getFirstRegion(),
 		Show:              sdkShow,
 		Token:             signToken(c.t, c.Cluster, sdkShow, auth.RoleViewer),
 		OnShowStateChange: func(state client.ShowState) { recorder.OnShowStateChange(string(state)) },

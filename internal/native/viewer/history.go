@@ -38,6 +38,7 @@ func (h *History) SetNetwork(network any) {
 }
 
 // FindNearestRegion returns the one of names with the shortest measured round trip, or "" if none has been measured.
+// Of about equal ones, it returns the first.
 func (h *History) FindNearestRegion(names []string) string {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -46,7 +47,7 @@ func (h *History) FindNearestRegion(names []string) string {
 
 func (h *History) findNearestRegion(names []string) (nearest string) {
 	for _, name := range names {
-		if rtt, ok := h.regionRTTs[name]; ok && (nearest == "" || rtt < h.regionRTTs[nearest]) {
+		if rtt, ok := h.regionRTTs[name]; ok && (nearest == "" || rtt+nearestMargin < h.regionRTTs[nearest]) {
 			nearest = name
 		}
 	}

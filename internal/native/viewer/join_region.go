@@ -20,6 +20,8 @@ const (
 	fallbackDelay = 750 * time.Millisecond
 	// otherRegionDelay is how long a preferred region without an address has for its lookup.
 	otherRegionDelay = 400 * time.Millisecond
+	// A region replaces the first as the home region only if it is nearer by nearestMargin, which exceeds most jitter.
+	nearestMargin = 15 * time.Millisecond
 	// confirmationProbeCount relays of the preferred region are probed when another region has shown that the link works.
 	confirmationProbeCount = 3
 	// Another region's answer shows that only for confirmationLifetime.
@@ -32,8 +34,10 @@ type regionHedgeState uint8
 const (
 	// regionsAwaitingPreferred leaves the join to the preferred region.
 	regionsAwaitingPreferred regionHedgeState = iota
-	// regionsMeasuring has probed all regions, and prefers the first that answers.
+	// regionsMeasuring has probed all regions to find the nearest.
 	regionsMeasuring
+	// regionsComparing gives the preferred region nearestMargin more than nearestRegion, which has answered first.
+	regionsComparing
 	// regionsSurveying has probed the other regions, and tries the first that answers.
 	regionsSurveying
 	// regionsHedging tries another region at each step.
@@ -49,7 +53,7 @@ type regionHedge struct {
 	join         *join
 	state        regionHedgeState
 	stepTime     time.Time
-	attemptCount int
+	attemptCount, nearestRegion int
 	// isFailover marks the join of a recovery, whose restarts and resumes stand for the preferred region's attempts.
 	isFailover bool
 	// hasPreferredAnswer is set by any answer of the preferred region.
@@ -81,7 +85,7 @@ func (h *regionHedge) start(now time.Time, j *join, isFirstJoin bool) {
 	case len(j.targets) == 0 || e.directory.fallbackRegion != nil:
 		h.state, h.stepTime = regionsHedging, now
 	case e.config.MeasuresRegions && e.directory.getEstimate(j.preferredRegion).rtt == 0:
-		h.state = regionsMeasuring
+		h.state, h.stepTime = regionsMeasuring, now.Add(fallbackDelay)
 		e.survey.probeRegion(now, j.preferredRegion)
 		h.probeOtherRegions(now)
 	}
@@ -123,6 +127,8 @@ func (h *regionHedge) poll(now time.Time) time.Time {
 	}
 	switch {
 	case now.Before(h.stepTime):
+	case h.state == regionsComparing:
+		h.preferRegion(now, h.nearestRegion)
 	case h.state == regionsAwaitingPreferred && !h.hasPreferredAnswer:
 		h.state, h.stepTime = regionsSurveying, now.Add(e.network.stretchInterval(now, regionSilenceTimeout))
 		h.probeOtherRegions(now)
@@ -190,13 +196,14 @@ func (h *regionHedge) handleProbeAnswer(now time.Time, relay target, status cont
 	j := h.join
 	switch {
 	case relay.region == j.preferredRegion:
-		if !h.hasPreferredAnswer && h.state != regionsMeasuring && status == control.StatusOK && !h.isFailover {
+		if !h.hasPreferredAnswer && !h.answerTime.IsZero() && status == control.StatusOK && !h.isFailover {
 			h.returnToPreferred(now, relay)
 		}
 		h.recordPreferredAnswer(now)
 	case status != control.StatusOK:
 	case h.state == regionsMeasuring:
-		h.preferRegion(now, relay.region)
+		h.state, h.nearestRegion, h.stepTime = regionsComparing, relay.region, now.Add(nearestMargin)
+	case h.state == regionsComparing:
 	case h.state == regionsSurveying && !h.awaitsAdmission():
 		h.recordOtherAnswer(now)
 		h.tryNextRegion(now)
@@ -211,10 +218,11 @@ func (h *regionHedge) preferRegion(now time.Time, region int) {
 	d.homeRegion, j.preferredRegion = region, region
 	d.setRegion(region)
 	j.targets = d.listRegionTargets(region)
-	j.targetIndex, j.attemptTime, j.silentCount = 0, now, 0
+	j.targetIndex, j.silentCount = 0, 0
 	j.engine.network.replaceRTT(d.getEstimate(region).rtt)
 	j.engine.transactions.removeKind(now, control.KindJoin)
 	h.recordPreferredAnswer(now)
+	j.attemptTime = now
 }
 
 // returnToPreferred continues at relay, which has answered a probe of the confirmation.

@@ -9,8 +9,6 @@ import (
 // A failover is a join in other regions that runs beside a recovery's restarts and probes. It ends as soon as the
 // session's region can serve the viewer. See journal/region-failover.md.
 const (
-	// failoverDelay, from the start of a silence, lets the first round of probes be answered on most links.
-	failoverDelay = retransmitInterval
 	// A failover that no region has answered for failoverTimeout shows an outage of the link, which needs only probes.
 	failoverTimeout = 800 * time.Millisecond
 	// Without an offer of capacity in the session's region for otherRegionProbeDelay, a recovery probes the others.
@@ -23,7 +21,9 @@ func (j *join) isFailover() bool { return j != nil && j.regions.isFailover }
 // planFailover follows planMove at the start of a silence. A relay that has announced an overload may be only late.
 func (r *recovery) planFailover(now time.Time) {
 	if !r.shouldBackOff(now) && !r.engine.network.useTCP {
-		r.failoverTime = pickLater(now.Add(failoverDelay), r.earliestMoveTime)
+		// The first round of probes is answered by then on about 95% of links. The others cannot afford to wait.
+		delay := r.engine.network.answerTimeout(retransmitInterval, regionSilenceTimeout)
+		r.failoverTime = pickLater(now.Add(delay), r.earliestMoveTime)
 	}
 }
 

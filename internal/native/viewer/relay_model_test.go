@@ -45,6 +45,9 @@ type modelRelay struct {
 	// refusesResumes stands for a free slot that another viewer takes between each probe and its resume.
 	refusesResumes bool
 	isUDPLate      bool
+	// backboneRTT delays the relay's datagrams. The other two fields describe its region.
+	backboneRTT                            time.Duration
+	regionSpareCapacity, regionViewerCount uint32
 }
 
 type modelConnection struct {
@@ -125,7 +128,10 @@ func (r *modelRelay) AppendDatagram(source udpio.Path, size int) []byte {
 }
 
 func (r *modelRelay) sendResponse(source udpio.Path, key *control.Key, response control.Response) {
-	response.Relay = r.id
+	response.Relay, response.RegionSpareCapacity = r.id, r.regionSpareCapacity
+	if r.regionViewerCount > 0 && response.DTLS != nil && response.Connection == 0 {
+		response.WallTime, response.RegionViewerCount = r.simulation.Now(), r.regionViewerCount
+	}
 	if response.Status == control.StatusRetryAfter {
 		response.RetryAfter = modelRetryAfter
 	}

@@ -61,6 +61,8 @@ type simulation struct {
 
 	pipe            *link.Pipe[route]
 	outbox, resumes []queuedDatagram
+	// backbone holds the datagrams of distant relays, by their dueTime.
+	backbone []queuedDatagram
 	// ports maps each of the viewer's working links to its public port.
 	ports map[uint32]uint16
 	// dropDatagram, if set, discards the datagrams for which it returns true.
@@ -265,6 +267,9 @@ func (s *simulation) runFor(duration time.Duration) {
 		if len(s.resumes) > 0 {
 			deadline = transport.PickEarlier(deadline, s.resumes[0].dueTime)
 		}
+		if len(s.backbone) > 0 {
+			deadline = transport.PickEarlier(deadline, s.backbone[0].dueTime)
+		}
 		deadline = transport.PickEarlier(deadline, s.pipe.GetNextDeliveryTime())
 		return elapsed + max(deadline.Sub(s.Now()), 500*time.Microsecond)
 	})
@@ -295,7 +300,7 @@ func (s *simulation) publishFrames() {
 }
 
 func (s *simulation) flushOutbox() {
-	for _, datagram := range s.outbox {
+	for _, datagram := range s.crossBackbone(s.outbox) {
 		if len(datagram.data) > udpio.MaxDatagramSize {
 			s.failf("datagram has %d bytes", len(datagram.data))
 		}
