@@ -152,14 +152,14 @@ func (v *viewer) keepOnOwnHost(config *sdk.Config) {
 		return
 	}
 	config.ReplaceAlternates = func(named []control.Relay) []control.Relay {
-		if local := v.listLocalRelays(len(named)); len(local) > 0 && v.isInOwnRegion(named[0]) {
+		if local := v.listLocalRelays(len(named)); len(local) > 0 && !slices.ContainsFunc(named[0].Addresses, v.isInOtherRegion) {
 			return local
 		}
 		return named
 	}
 }
 
-func (v *viewer) isInOwnRegion(named control.Relay) bool {
-	relay := v.relaysByAddress[named.Addresses[0]]
-	return relay == nil || relay.Region == v.record.Region
+func (v *viewer) isInOtherRegion(address netip.AddrPort) bool {
+	relay := v.relaysByAddress[address]
+	return relay != nil && relay.Region != v.record.Region
 }

@@ -50,9 +50,9 @@ const (
 // preferred region is then asked once more, and wins if it answers within its round trip. That confirmation
 // overlaps the second round trip of the other region's handshake, and so usually takes no time.
 type regionHedge struct {
-	join         *join
-	state        regionHedgeState
-	stepTime     time.Time
+	join                        *join
+	state                       regionHedgeState
+	stepTime                    time.Time
 	attemptCount, nearestRegion int
 	// isFailover marks the join of a recovery, whose restarts and resumes stand for the preferred region's attempts.
 	isFailover bool

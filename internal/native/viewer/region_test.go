@@ -263,13 +263,13 @@ func TestJoinWithAnotherRegionsPassPrefersTheHomeRegion(t *testing.T) {
 func TestViewerWithoutAHomeRegionPicksTheNearest(t *testing.T) {
 	history := &History{}
 	// The first viewer measures, and the second starts from that measurement.
-	for _, roundTripCount := range []time.Duration{3, 2} {
+	for _, delay := range []time.Duration{3*(cleanRTT+nearRTT) + nearestMargin, 2 * (cleanRTT + nearRTT)} {
 		s := newRegionSimulation(t, cleanLink, 1)
 		s.config.History, s.config.MeasuresRegions = history, true
 		for _, relay := range s.relays[:homeRelayCount] {
 			relay.backboneRTT = 2 * nearRTT
 		}
-		deadline := s.Now().Add(roundTripCount*(cleanRTT+nearRTT) + (roundTripCount-2)*nearestMargin + slack)
+		deadline := s.Now().Add(delay + slack)
 		s.runFor(2 * time.Second)
 		s.requireRegion(nearRegion)
 		s.requireFirstPacketBy(control.KindJoin, deadline)
