@@ -7,6 +7,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/source"
+	"github.com/liverelay/liverelay/internal/shows/registry/registrytest"
 )
 
 const fleetFrameInterval = time.Second / 30
@@ -23,7 +24,7 @@ type fleetShow struct {
 func (f *fleet) startShow(name string, renditionKbps ...float64) {
 	const audioKbps = 64
 	show := &fleetShow{name: name, viewerToken: f.deployment.SignToken(name, auth.RoleViewer)}
-	show.publication = f.origin.process.group.Cascade.AddHost(name, origin.Host{OfferTime: time.Now()})
+	show.publication = registrytest.WaitUntilActive(f.origin.process.group.Cascade.AddHost(name, origin.Host{OfferTime: time.Now()}))
 	for index, kbps := range renditionKbps {
 		keyframeSize := 5000 + 28*int(kbps)
 		video := must(source.NewSynthetic(source.SyntheticOptions{

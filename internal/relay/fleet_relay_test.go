@@ -16,6 +16,7 @@ import (
 	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/relay/overload"
 	"github.com/liverelay/liverelay/internal/relay/shard"
+	"github.com/liverelay/liverelay/internal/shows/registry/registrytest"
 	"github.com/liverelay/liverelay/internal/store"
 	"github.com/liverelay/liverelay/internal/store/storesim"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
@@ -86,7 +87,7 @@ func (p *relayProcess) startRelay(ctx context.Context, members *membership.List)
 		Keyring: keyring, Output: &p.linkSocket, Wake: p.linkSocket.Wake, Logger: logger,
 	})
 	manager := cascade.NewManagerWithLinks(cascade.Options{
-		Members: members, Keyring: keyring, PeerRegions: peerRegions,
+		Members: members, Registry: registrytest.UnreachableClient{}, Keyring: keyring, PeerRegions: peerRegions,
 		RPCClient: p.endpoint.Client, Routes: r.startRoutes(ctx, members, p.endpoint, peerRegions), Logger: logger,
 	}, p.links)
 	manager.RegisterHandlers(p.endpoint.Mux)

@@ -15,6 +15,7 @@ import (
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/relay/shard"
 	"github.com/liverelay/liverelay/internal/shows"
+	"github.com/liverelay/liverelay/internal/shows/registry/registrytest"
 	"github.com/liverelay/liverelay/internal/store"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -64,7 +65,7 @@ func (r *simulatedRelay) startProcess() {
 	r.registry = prometheus.NewRegistry()
 	r.process = must(newWithoutShards(Options{
 		SessionLifetime: r.sessionLifetime, TicketLifetime: r.ticketLifetime, Keyring: r.deployment.Keyring, Tokens: r.deployment.Verifier,
-		Store: r, Members: r, Cascade: cascade.NewManagerWithoutParents(cascade.Options{Members: r, Logger: logger, GetRegionTime: r.getWallTime}), Logger: logger,
+		Store: r, Members: r, Cascade: cascade.NewManagerWithoutParents(cascade.Options{Members: r, Registry: registrytest.UnreachableClient{}, Logger: logger, GetRegionTime: r.getWallTime}), Logger: logger,
 		Registerer:      r.registry,
 		CanCheckAccess:  r.canCheckAccess,
 		GetAccessStatus: r.getAccessStatus,

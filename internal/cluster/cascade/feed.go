@@ -6,7 +6,6 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/media"
-	"github.com/liverelay/liverelay/internal/shows/succession"
 )
 
 // backendInputTimeout is the longest delay of a publisher's start while no voter answers.
@@ -70,9 +69,7 @@ func (m *Manager) AddHost(show string, host origin.Host) *origin.Publication {
 		defer m.mutex.Unlock()
 		feed.source.RemoveHost(now, closed)
 	})
-	if m.options.Registry == (absentRegistry{}) {
-		feed.source.FinishLoading(now, publication, succession.Decision{})
-	} else if publication.State() == origin.StateLoading {
+	if publication.State() == origin.StateLoading {
 		m.startWorker(func(ctx context.Context) {
 			ctx, cancel := context.WithTimeout(ctx, backendInputTimeout)
 			defer cancel()

@@ -44,7 +44,6 @@ func (m *Manager) trimCaches() {
 	for _, feed := range m.feeds {
 		streams = feed.source.AppendCaches(streams)
 	}
-	maxSize := m.options.MaxCacheSize
 	m.mutex.Unlock()
-	m.cacheSize.Store(int64(media.TrimStreams(streams, maxSize)))
+	m.cacheSize.Store(int64(media.TrimStreams(streams, m.options.MaxCacheSize)))
 }

@@ -15,10 +15,10 @@ func TestCacheLimitCoversStandbyHosts(t *testing.T) {
 		const frameSize, maxFrameCount = 100_000, 10
 		// The overheads of both caches, heartbeats included, are less than one more frame.
 		const maxCacheSize = (maxFrameCount+1)*frameSize - 1
-		originNode := f.regions[0][0]
-		originNode.mutex.Lock()
-		originNode.options.MaxCacheSize = maxCacheSize
-		originNode.mutex.Unlock()
+		first := f.regions[0][0]
+		first.kill()
+		f.maxCacheSize = maxCacheSize
+		originNode := f.startNode(first.member, first.GetSnapshot())
 		originNode.AddHost(testShow, origin.Host{OfferTime: originNode.NewOfferTime()})
 		standby := originNode.AddHost(testShow, origin.Host{IsStandby: true, OfferTime: originNode.NewOfferTime()})
 		var buffers []weak.Pointer[byte]

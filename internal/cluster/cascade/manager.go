@@ -46,7 +46,7 @@ type Options struct {
 	Keyring *auth.Keyring
 	// Routes defaults to a table that only this Manager writes.
 	Routes *route.Table
-	// Registry defaults to one that never answers.
+	// Registry is required.
 	Registry Registry
 	// LocalAddress is the source IP address of upstream links. If unset, the kernel chooses.
 	LocalAddress netip.Addr
@@ -117,7 +117,6 @@ func newManager(options Options, network network) *Manager {
 	options.MaxCacheSize = cmp.Or(options.MaxCacheSize, math.MaxInt)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.Routes = cmp.Or(options.Routes, route.NewTable(self))
-	options.Registry = cmp.Or[Registry](options.Registry, absentRegistry{})
 	if options.FindEnd == nil {
 		options.FindEnd = func(string, int64) (succession.End, bool) { return succession.End{}, false }
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/relaylink"
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/shows/registry/registrytest"
 )
 
 type endIgnoringSubscriber struct{ relaylink.Subscriber }
@@ -34,7 +35,7 @@ func TestLinksReachParentsOfBothAddressFamilies(t *testing.T) {
 			members := &node{member: makeMembers(0, 1)[0]}
 			members.snapshot.Store(membership.NewSnapshot([]membership.Member{members.member}, 1))
 			manager, err := NewManager(Options{
-				Members: members, Keyring: authtest.New(t).Keyring, LocalAddress: netip.MustParseAddr(test.local),
+				Members: members, Registry: registrytest.UnreachableClient{}, Keyring: authtest.New(t).Keyring, LocalAddress: netip.MustParseAddr(test.local),
 				Logger: slog.New(slog.DiscardHandler),
 			})
 			if err != nil {

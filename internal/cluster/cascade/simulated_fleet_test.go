@@ -52,6 +52,8 @@ type fleet struct {
 	regions  [][]*node
 	network  rpctest.Network
 	registry *registrytest.Registry
+	// maxCacheSize applies to the nodes that start later.
+	maxCacheSize int
 	// isSmallShowVariant makes checkTree allow DefaultFanOut children.
 	isSmallShowVariant bool
 	// nodesByAddress maps a media address, as a string, to the latest *node there.
@@ -210,7 +212,8 @@ func (f *fleet) startNode(member membership.Member, snapshot *membership.Snapsho
 	exchange := route.NewExchange(n.routes, route.Options{Members: n, RPCClient: endpoint.Client, PeerRegions: peers, Logger: logger})
 	n.Manager = newManager(Options{
 		Members: n, Keyring: f.keyring, Routes: n.routes, PeerRegions: peers, RPCClient: endpoint.Client, FanOut: f.fanOut, Logger: logger,
-		Registry: f.registry.StartClient(n.ctx, endpoint.Client, state.Node{Name: member.Name, Region: member.Region}),
+		MaxCacheSize: f.maxCacheSize,
+		Registry:     f.registry.StartClient(n.ctx, endpoint.Client, state.Node{Name: member.Name, Region: member.Region}),
 		FindEnd: func(_ string, issuedAt int64) (succession.End, bool) {
 			return succession.End{}, f.endTime.Load() != 0 && issuedAt <= f.endTime.Load()
 		},

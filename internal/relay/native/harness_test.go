@@ -19,6 +19,7 @@ import (
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/relay/shard"
+	"github.com/liverelay/liverelay/internal/shows/registry/registrytest"
 	"github.com/liverelay/liverelay/internal/store"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -91,7 +92,7 @@ func newHarness(tb testing.TB, capacity int) *harness {
 		Self:        membership.Member{Name: "relay", Role: membership.RoleRelay, Region: authtest.DefaultRegion, Capacity: capacity, MediaAddresses: []netip.AddrPort{anyPort}},
 		BindAddress: anyPort, GetKeys: h.deployment.Keyring.GetGossipKeys, Logger: logger,
 	}))
-	manager := cascade.NewManagerWithoutParents(cascade.Options{Members: members, Keyring: h.deployment.Keyring, Logger: logger})
+	manager := cascade.NewManagerWithoutParents(cascade.Options{Members: members, Registry: registrytest.UnreachableClient{}, Keyring: h.deployment.Keyring, Logger: logger})
 	h.Scheduler = virtualtime.New(time.Now())
 	h.getWallTime = h.Now
 	getWallTime := func() time.Time { return h.getWallTime() }
@@ -114,7 +115,7 @@ func newHarness(tb testing.TB, capacity int) *harness {
 		h.Handler = server.NewHandler(added)
 		return h.Handler
 	})
-	h.publication = manager.AddHost(testShow, origin.Host{OfferTime: time.Now()})
+	h.publication = registrytest.WaitUntilActive(manager.AddHost(testShow, origin.Host{OfferTime: time.Now()}))
 	tb.Cleanup(func() {
 		h.publication.Close()
 		_ = members.Leave()

@@ -17,6 +17,7 @@ import (
 	"github.com/liverelay/liverelay/internal/native/chunk"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/admission"
+	"github.com/liverelay/liverelay/internal/shows/registry/registrytest"
 	"github.com/liverelay/liverelay/internal/support/prefetch"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -71,7 +72,7 @@ func newHarness() *harness {
 	}
 	h.setOtherAvailability(availability.Value{})
 	manager := cascade.NewManagerWithoutParents(cascade.Options{
-		Members: &h.testRegion, Logger: slog.New(slog.DiscardHandler),
+		Members: &h.testRegion, Registry: registrytest.UnreachableClient{}, Logger: slog.New(slog.DiscardHandler),
 	})
 	stream := manager.AcquireForJoin(testShow).Stream
 	for index := range 25 {

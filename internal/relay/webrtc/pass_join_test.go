@@ -19,6 +19,7 @@ import (
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/relay/shard"
+	"github.com/liverelay/liverelay/internal/shows/registry/registrytest"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
@@ -67,7 +68,7 @@ func newHarness(t *testing.T) *harness {
 	h := &harness{t: t, now: time.Now(), deployment: authtest.New(t)}
 	h.members = []membership.Member{{Role: membership.RoleRelay, Capacity: testCapacity, MediaAddresses: make([]netip.AddrPort, 1)}}
 	logger, getWallTime := slog.New(slog.DiscardHandler), func() time.Time { return h.now }
-	manager := cascade.NewManagerWithoutParents(cascade.Options{Members: h, Logger: logger, GetRegionTime: getWallTime})
+	manager := cascade.NewManagerWithoutParents(cascade.Options{Members: h, Registry: registrytest.UnreachableClient{}, Logger: logger, GetRegionTime: getWallTime})
 	group := shard.NewGroup(shard.Options{
 		Admission: admission.NewController(admission.Options{
 			MaxViewerCount: testCapacity, Cascade: manager, GetWallTime: getWallTime,
