@@ -128,20 +128,40 @@ func (d *decision) computeComparableCount(self *membership.Member) int {
 	return min(d.viewerCount, max(d.earlierViewerCount, d.viewerCount-computeBurstSize(self)))
 }
 
+// rankRelays returns the first count relays that match, in the order in which they become the show's primaries: one of
+// each zone, and then the others. That of the origin's zone is first, so most small shows never leave it.
+func (d *decision) rankRelays(count int, matches func(*membership.Member) bool) []*membership.Member {
+	ranked := d.hash.RankAcrossZones(d.view.snapshot.Members, max(count, d.view.zoneCount), d.view.zoneCount, matches)
+	if origin := d.view.snapshot.FindMember(d.origin); origin != nil && d.view.zoneCount > 1 {
+		if index := slices.IndexFunc(ranked, func(relay *membership.Member) bool { return relay.Zone == origin.Zone }); index > 0 {
+			ranked = slices.Concat(ranked[index:index+1], ranked[:index], ranked[index+1:])
+		}
+	}
+	return ranked[:min(count, len(ranked))]
+}
+
+// findOwnRank returns the index of self in that order, or the number of serving relays if it is none.
+func (d *decision) findOwnRank() int {
+	if rank := slices.Index(d.rankRelays(len(d.view.relays), (*membership.Member).IsServingRelay), d.view.findRelay(d.self)); rank >= 0 {
+		return rank
+	}
+	return len(d.view.relays)
+}
+
 // mayBePrimary reports whether member is another relay that is below its load limit.
 func (d *decision) mayBePrimary(member *membership.Member) bool {
 	return member.IsServingRelay() && member.ID != d.self && member.ID != d.origin && d.isBelowLimit(member)
 }
 
 func (d *decision) isKeptRank(self *membership.Member) bool {
-	return slices.Contains(d.view.rankRelays(d.hash, keptRankCount, func(member *membership.Member) bool {
+	return slices.Contains(d.rankRelays(keptRankCount, func(member *membership.Member) bool {
 		return member == self || d.mayBePrimary(member)
 	}), self)
 }
 
 // pickPrimaries returns one of the first primaryCount ranks, and then the highest others, those of further zones first.
 func (d *decision) pickPrimaries(count int) []*membership.Member {
-	picked := d.view.rankRelays(d.hash, max(count+len(d.avoidedZones), d.primaryCount), d.mayBePrimary)
+	picked := d.rankRelays(max(count+len(d.avoidedZones), d.primaryCount), d.mayBePrimary)
 	if len(picked) > 0 {
 		first := d.random.Uint64() % uint64(min(d.primaryCount, len(picked)))
 		picked[0], picked[first] = picked[first], picked[0]

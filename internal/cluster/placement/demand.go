@@ -5,7 +5,6 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
-	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
 )
 
 const (
@@ -90,7 +89,8 @@ func (b *Balancer) announceIfLarge(now time.Time, show string, viewerCount int, 
 	if age < largeRefreshInterval || len(view.relays) == 0 {
 		return
 	}
-	rank := view.findRank(rendezvous.HashShow(show), b.self)
+	request := b.makeDecision(show, 0)
+	rank := request.findOwnRank()
 	if age < largeRefreshInterval+largeRefreshStagger*time.Duration(rank)/time.Duration(len(view.relays)) ||
 		!isShowLarge(age < LargeLifetime, viewerCount, joinRate, rank, len(view.relays)) {
 		return

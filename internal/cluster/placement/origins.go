@@ -33,8 +33,7 @@ const (
 // only on the show, so gateways agree, and a burst of starts spreads evenly before any load is gossiped. Serving relays
 // are in the reverse of the order in which the show's viewers need them.
 //
-// The first is in the zone of the show's first primary, so that a small show crosses no zone. Further zones follow, for a
-// standby and for the loss of that zone.
+// Relays of further zones follow the first, for a standby and for the loss of its zone.
 func (p *Placer) PickOrigins(show string) []membership.Member {
 	ranked := p.rankOrigins(show)
 	if len(ranked) == 0 {
@@ -62,11 +61,10 @@ func (p *Placer) rankOrigins(show string) (ranked []*membership.Member) {
 	hash, view := rendezvous.HashShow(show), p.loadView()
 	present := p.routes.Find(show)
 	isPresentLive := present.IsLive(time.Now())
-	primaries := view.rankRelays(hash, 1, (*membership.Member).IsServingRelay)
 	type rankedOrigin struct {
 		relay *membership.Member
 		class originClass
-		// zoneCost is 0 in the zone of the first primary, and highest in that of a standby that is on air.
+		// zoneCost is 1 in the zone of a standby that is on air.
 		zoneCost int
 		score    uint64
 	}
@@ -77,14 +75,11 @@ func (p *Placer) rankOrigins(show string) (ranked []*membership.Member) {
 			continue
 		}
 		added := rankedOrigin{relay: relay, class: view.classifyOrigin(relay), score: hash.Score(relay.ID)}
-		if view.zoneCount > 1 && relay.Zone != primaries[0].Zone {
-			added.zoneCost = 1
-		}
 		if isPresentLive && present.Origin.Region == relay.Region {
 			if !present.IsStandby && present.Origin.Relay == relay.ID {
 				added.class = classPresentOrigin
 			} else if present.IsStandby && present.Origin.Zone == relay.Zone {
-				added.zoneCost = 2
+				added.zoneCost = 1
 			}
 		}
 		origins = append(origins, added)

@@ -1,11 +1,8 @@
 package placement
 
 import (
-	"slices"
-
 	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
-	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
 	"github.com/liverelay/liverelay/internal/ids"
 )
 
@@ -64,19 +61,6 @@ func (v *regionView) findRelay(id ids.RelayID) *membership.Member {
 		return member
 	}
 	return nil
-}
-
-// rankRelays returns the first count relays that match, in the order in which they become the primaries of a show.
-func (v *regionView) rankRelays(hash rendezvous.ShowHash, count int, matches func(*membership.Member) bool) []*membership.Member {
-	return hash.RankAcrossZones(v.snapshot.Members, count, v.zoneCount, matches)
-}
-
-// findRank returns the index of id in that order, or the number of serving relays if it is none.
-func (v *regionView) findRank(hash rendezvous.ShowHash, id ids.RelayID) int {
-	if rank := slices.Index(v.rankRelays(hash, len(v.relays), (*membership.Member).IsServingRelay), v.findRelay(id)); rank >= 0 {
-		return rank
-	}
-	return len(v.relays)
 }
 
 // usableCapacity returns how many viewers relay serves without degrading any.

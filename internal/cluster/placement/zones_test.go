@@ -8,7 +8,6 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/route"
-	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
@@ -90,27 +89,40 @@ func TestRelayKeepsTheViewersOfAPassThatNamesItFirstOrSecond(t *testing.T) {
 	}
 }
 
-func TestOriginIsInTheZoneOfTheFirstPrimaryAndTheNextInOthers(t *testing.T) {
+func TestOriginsBeginWithOneRelayOfEachZone(t *testing.T) {
 	for name, layout := range zoneLayouts {
 		for _, originOnlyCount := range []int{0, 12} {
 			members := makeZonedMembers(48, layout...)
 			for index := range originOnlyCount {
 				members[index].OriginOnly = true
 			}
-			placer, publisherCounts := newIdlePlacer(members), map[ids.RelayID]int{}
-			for index := range 1200 {
-				show := fmt.Sprint("show-", index)
-				origins, primary := placer.PickOrigins(show), placer.PickViewerRelays(show, 0, 0)[0]
+			placer := newIdlePlacer(members)
+			for index := range 200 {
+				origins := placer.PickOrigins(fmt.Sprint("show-", index))
 				checkDistinctZones(t, name, listZones(origins), membership.CountZones(members))
-				if origins[0].Zone != primary.Zone || origins[0].ID == primary.ID || origins[3].OriginOnly != (originOnlyCount > 0) {
-					t.Fatalf("%s: origins = %+v for the primary %+v", name, origins, primary)
+				if origins[3].OriginOnly != (originOnlyCount > 0) {
+					t.Fatalf("%s: origins = %+v, expected origin-only relays", name, origins)
 				}
-				publisherCounts[origins[0].ID]++
 			}
-			for _, count := range publisherCounts {
-				if originOnlyCount > 0 && (count < 70 || count > 130) {
-					t.Errorf("%s: an origin has %d publishers, expected about 100", name, count)
-				}
+		}
+	}
+}
+
+func TestFirstPrimaryIsInTheOriginsZoneWhileThatHasCapacity(t *testing.T) {
+	for fullCount := 0; fullCount <= 4; fullCount++ {
+		members := makeZonedMembers(13, "a", "b", "c")
+		members[12].OriginOnly = true
+		for index := range fullCount {
+			members[3*index].ViewerCount = simulatedCapacity / 2
+		}
+		placer := newIdlePlacer(members)
+		for index := range 50 {
+			show := fmt.Sprint("show-", index)
+			placer.routes.Publish(time.Now(), route.Entry{Route: route.Route{Show: show, Generation: 1}})
+			relays := placer.PickViewerRelays(show, 0, 0)
+			checkDistinctZones(t, show, listZones(relays), 2)
+			if isInZone := relays[0].Zone == "a"; isInZone != (fullCount < 4) {
+				t.Fatalf("%d of 4 relays of the origin's zone are above their share: the first of %s is in zone %q", fullCount, show, relays[0].Zone)
 			}
 		}
 	}
