@@ -1,8 +1,9 @@
-# One region on three hosts. Each host runs a store replica, a relay and a gateway from this file.
+# One region on three hosts, one in each zone. Each host runs a store replica, a relay and a gateway from this file.
 # Relative paths start at this file's directory. docs/configuration.md describes every key.
 
 node:
   region: eu
+  zone: eu-a # Per host: its availability zone. Without zones, remove this key and store.zones.
   ip: 10.0.0.1 # Per host: its address in the private network.
   key_file: region-eu.key # From `liverelay keys generate`.
   state_directory: /var/lib/liverelay # The relay's and gateway's copies of the revocations.
@@ -22,8 +23,8 @@ regions:
 # shows:
 #   voters:
 #     - {region: eu, index: 0, address: "10.0.0.1:7831"}
-#     - {region: us, index: 0, address: "10.1.0.1:7831"}
-#     - {region: ap, index: 0, address: "10.2.0.1:7831"}
+#     - {region: us, index: 0, address: "10.1.0.1:7831", zone: us-a}
+#     - {region: ap, index: 0, address: "10.2.0.1:7831", zone: ap-a}
 
 gossip:
   seeds: ["10.0.0.1:7810", "10.0.0.2:7810", "10.0.0.3:7810"]
@@ -51,5 +52,6 @@ egress:
 
 store:
   addresses: ["10.0.0.1:7830", "10.0.0.2:7830", "10.0.0.3:7830"]
+  zones: [eu-a, eu-b, eu-c] # Their node.zone, which `liverelay validate` compares.
   index: 0 # Per host: its index in store.addresses.
   directory: /var/lib/liverelay/store

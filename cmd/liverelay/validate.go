@@ -41,6 +41,9 @@ func (c *validateCommand) Run() error {
 	tolerance, _ := configuration.DescribeVoters()
 	output := fmt.Appendf(nil, "valid %s configuration for node %s in region %s, with key revision %d\n%s\n",
 		c.Role, configuration.Node.Name, configuration.Node.Region, credentials.Keyring.GetRevision(), tolerance)
+	for _, warning := range configuration.ListZoneWarnings(c.Role) {
+		output = fmt.Appendf(output, "warning: %s\n", warning)
+	}
 	if c.Print {
 		if output, err = configuration.EncodeYAML(); err != nil {
 			return err

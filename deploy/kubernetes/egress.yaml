@@ -30,9 +30,6 @@ spec:
       containers:
         - name: liverelay
           args: [egress]
-          env:
-            # Kubernetes 1.35 copies this label from the node. With an earlier version it is empty.
-            - {name: LIVERELAY_NODE_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
           ports:
             - {name: admin, containerPort: 7852}
             - {name: https, containerPort: 8444}

@@ -11,12 +11,14 @@ kind: StatefulSet
 metadata: {name: gateway}
 spec:
   serviceName: gateway
-  replicas: 2
+  replicas: 3 # One in each zone.
   podManagementPolicy: Parallel
   selector: {matchLabels: {app: liverelay-gateway}}
   template:
     metadata: {labels: {app: liverelay-gateway}}
     spec:
+      topologySpreadConstraints:
+        - {maxSkew: 1, topologyKey: topology.kubernetes.io/zone, whenUnsatisfiable: ScheduleAnyway, labelSelector: {matchLabels: {app: liverelay-gateway}}}
       containers:
         - name: liverelay
           args: [gateway]

@@ -19,6 +19,8 @@ spec:
             - {name: LIVERELAY_CONFIG, value: /etc/liverelay/config/liverelay.yaml}
             - {name: LIVERELAY_NODE_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
             - {name: LIVERELAY_ADMIN_LISTEN, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+            # Kubernetes 1.35 copies this label from the node. With an earlier version it is empty.
+            - {name: LIVERELAY_NODE_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
           readinessProbe: {httpGet: {path: /readyz, port: admin}, periodSeconds: 2}
           livenessProbe: {httpGet: {path: /healthz, port: admin}, failureThreshold: 6}
           securityContext:

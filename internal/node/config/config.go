@@ -145,9 +145,11 @@ type Store struct {
 	Addresses []string `yaml:"addresses"`
 	// RPCAddresses are the replicas' node RPC addresses, in the same order.
 	RPCAddresses []string `yaml:"rpc_addresses"`
-	Index        int      `yaml:"index"`
-	Listen       Address  `yaml:"listen"`
-	Directory    string   `yaml:"directory"`
+	// Zones is empty, or has the replicas' node.zone in the same order. Only warnings depend on it.
+	Zones     []string `yaml:"zones,omitempty"`
+	Index     int      `yaml:"index"`
+	Listen    Address  `yaml:"listen"`
+	Directory string   `yaml:"directory"`
 }
 
 // Testing enables fault injection, including the admin API's /v1/testing endpoints. It is absent

@@ -47,6 +47,7 @@ func TestComposeServicesHaveValidConfigurations(t *testing.T) {
 func TestKubernetesPodsHaveValidConfigurations(t *testing.T) {
 	podFields := map[string]string{
 		"status.podIP": "127.0.0.2", "status.hostIP": "127.0.0.3", "metadata.name": "pod-0", "metadata.labels['apps.kubernetes.io/pod-index']": "0",
+		"metadata.labels['topology.kubernetes.io/zone']": "eu-a",
 	}
 	variablePattern := regexp.MustCompile(`name: (\w+), valueFrom: {fieldRef: {fieldPath: "?([^"}]+)`)
 	for role := range defaultPorts {
@@ -55,8 +56,9 @@ func TestKubernetesPodsHaveValidConfigurations(t *testing.T) {
 		for _, match := range variablePattern.FindAllStringSubmatch(manifests, -1) {
 			environment = append(environment, match[1]+"="+podFields[match[2]])
 		}
-		_, err := Load("../../../deploy/kubernetes/liverelay.yaml", role, environment)
+		config, err := Load("../../../deploy/kubernetes/liverelay.yaml", role, environment)
 		checkEqual(t, err, nil)
+		checkEqual(t, config.Node.Zone, "eu-a")
 	}
 }
 

@@ -49,6 +49,7 @@ func (c *Config) validate(role Role) error {
 	var v validator
 	c.validateCommon(&v)
 	c.validateVoters(&v)
+	c.validateZones(&v)
 	if role != RoleStore || !c.IsWitness() {
 		c.validateStoreAddresses(&v)
 		c.validateRegions(&v, role)
@@ -70,14 +71,10 @@ func (c *Config) validate(role Role) error {
 	return errors.Join(v.errors...)
 }
 
-// zonePattern is short, because the zone is part of a member's 512 bytes of gossip metadata.
-var zonePattern = regexp.MustCompile(`^[\w.-]{0,32}$`)
-
 func (c *Config) validateCommon(v *validator) {
 	v.require(nodeNamePattern.MatchString(c.Node.Name), "node.name is %q, expected 1 to 128 letters, digits, '.', '_' or '-'", c.Node.Name)
 	err := auth.ValidateRegionName(c.Node.Region)
 	v.require(err == nil, "node.region: %w", err)
-	v.require(zonePattern.MatchString(c.Node.Zone), "node.zone is %q, expected at most 32 letters, digits, '.', '_' or '-'", c.Node.Zone)
 	v.require(c.Node.IP.Addr().IsValid() && c.Node.IP.Port() == 0, "node.ip is required: the IP address, without a port, at which other nodes reach this host")
 	v.require(c.Node.KeyFile != "", "node.key_file is required: create the keys with `liverelay keys generate`")
 	v.checkAdvertised("node.ip", c.Node.IP)

@@ -22,6 +22,8 @@ type Voter struct {
 	Index  int    `yaml:"index"` // Its store.index.
 	// Address is its node RPC address (host:port), as this node reaches it.
 	Address string `yaml:"address"`
+	// Zone is empty, or its node.zone. In this node's region it defaults to that of store.zones.
+	Zone string `yaml:"zone,omitempty"`
 }
 
 // GetName returns the voter's identity, such as eu/0.
@@ -29,10 +31,13 @@ func (v Voter) GetName() string { return fmt.Sprintf("%s/%d", v.Region, v.Index)
 
 // ListVoters returns the voters in an order that is the same on every node.
 func (c *Config) ListVoters() []Voter {
-	voters := slices.Clone(c.Shows.Voters)
+	voters, stores := slices.Clone(c.Shows.Voters), c.ListStores()
 	if len(voters) == 0 {
-		for index, address := range c.Store.RPCAddresses {
-			voters = append(voters, Voter{c.Node.Region, index, address})
+		return stores
+	}
+	for index, voter := range voters {
+		if storeIndex := slices.IndexFunc(stores, func(store Voter) bool { return store.GetName() == voter.GetName() }); storeIndex >= 0 {
+			voters[index].Zone = cmp.Or(voter.Zone, stores[storeIndex].Zone)
 		}
 	}
 	slices.SortFunc(voters, func(a, b Voter) int { return cmp.Or(cmp.Compare(a.Region, b.Region), a.Index-b.Index) })

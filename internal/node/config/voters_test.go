@@ -14,7 +14,7 @@ func makeVoterConfig(regions, voters string) *Config {
 		c.Regions = append(c.Regions, Region{Name: string(name)})
 	}
 	for index, name := range voters {
-		c.Shows.Voters = append(c.Shows.Voters, Voter{string(name), strings.Count(voters[:index], string(name)), fmt.Sprintf("host:%d", index+1)})
+		c.Shows.Voters = append(c.Shows.Voters, Voter{string(name), strings.Count(voters[:index], string(name)), fmt.Sprintf("host:%d", index+1), ""})
 	}
 	return c
 }

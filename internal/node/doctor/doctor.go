@@ -62,6 +62,7 @@ func RunChecks(ctx context.Context, role config.Role, configuration *config.Conf
 	list.addAdvertiseChecks()
 	list.addPeerChecks()
 	list.addVoterChecks()
+	list.addCheck("zones of the stores and voters", list.checkZones)
 
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
