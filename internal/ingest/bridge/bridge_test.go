@@ -52,9 +52,14 @@ type transcodedShow struct {
 }
 
 func transcodeShow(tb testing.TB, host scriptedHost) (show transcodedShow, err error) {
-	return transcodeWithOptions(tb, transcodeOptions{
-		ffmpegPath: testtool.FindProgram(tb, "ffmpeg"), renditions: defaultRenditions, onOverload: func(int) {}, onWarning: func(error) {},
-	}, host)
+	return transcodeWithOptions(tb, makeOptions(testtool.FindProgram(tb, "ffmpeg"), defaultRenditions), host)
+}
+
+// makeOptions sets a staleSilence that no test reaches while its input waits for a slow ffmpeg.
+func makeOptions(ffmpegPath string, renditions Renditions) transcodeOptions {
+	return transcodeOptions{
+		ffmpegPath: ffmpegPath, renditions: renditions, onOverload: func(int) {}, onWarning: func(error) {}, staleSilence: outputTimeout,
+	}
 }
 
 func transcodeWithOptions(tb testing.TB, options transcodeOptions, host scriptedHost) (show transcodedShow, err error) {

@@ -21,7 +21,8 @@ func TestOnlyDecodableVideoInRealTimeCanOverload(t *testing.T) {
 		expectedCount int
 	}{"real time": {expectedCount: 1}, "no keyframe": {lacksKeyframe: true}, "stall": {stall: 3 * time.Second}} {
 		overloadCount := 0
-		options := transcodeOptions{ffmpegPath, defaultRenditions, func(int) { overloadCount++ }, func(error) {}}
+		options := makeOptions(ffmpegPath, defaultRenditions)
+		options.onOverload = func(int) { overloadCount++ }
 		video := newVideoTranscoder(options, nil, func(error) {})
 		firstTime, parameterSets := time.Duration(math.MinInt64), []byte(nil)
 		_ = sendClip(func(next packet) error { // It ends with io.EOF.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/source"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 func TestQueueOfASilentEncoderReplaysNothing(t *testing.T) {
@@ -59,7 +60,9 @@ func TestFullServerKeepsTwoConnectionsOfAFeed(t *testing.T) {
 func TestEndOfASilentEncoderEmitsNoHeldFrames(t *testing.T) {
 	t.Parallel()
 	sendClip := writeAtOnce(encodeClip(t, "-f lavfi -i testsrc2=s=64x64:r=30 -t 1"))
-	show, _ := transcodeShow(t, func(onPacket func(packet) error) error {
+	options := makeOptions(testtool.FindProgram(t, "ffmpeg"), defaultRenditions)
+	options.staleSilence = minSilentDuration
+	show, _ := transcodeWithOptions(t, options, func(onPacket func(packet) error) error {
 		var last packet
 		_ = sendClip(func(next packet) (err error) { // It ends with io.EOF.
 			if last.data != nil {

@@ -210,6 +210,8 @@ func (s *Server) serveHost(ctx context.Context, streamKey string, host hostConne
 		renditions: s.options.Renditions,
 		onOverload: func(effortIndex int) { s.recordOverload(logger, effortIndex) },
 		onWarning:  func(err error) { warnings.Do(func() { logger.Warn("the show has no sound", "error", err) }) },
+
+		staleSilence: minSilentDuration,
 	}, host, queues))
 	err = context.Cause(ctx)
 	if errors.Is(err, context.Canceled) || errors.Is(err, errReplaced) || isReplacedAtOrigin(err) {

@@ -135,7 +135,7 @@ func TestEveryFrameLeavesBeforeAPause(t *testing.T) {
 // The audio leaves while the connection is open, whatever the video's frame rate.
 func TestSlowVideoDoesNotInterruptTheSound(t *testing.T) {
 	t.Parallel()
-	options := transcodeOptions{testtool.FindProgram(t, "ffmpeg"), Renditions{{64, 1000}}, func(int) {}, func(error) {}}
+	options := makeOptions(testtool.FindProgram(t, "ffmpeg"), Renditions{{64, 1000}})
 	checkLags(t, options,
 		slowMinute{8 * time.Second, time.Second, lowDelayArguments, 0},
 		slowMinute{8 * time.Second, 4 * time.Second, lowDelayArguments, 0},

@@ -38,6 +38,8 @@ type transcodeOptions struct {
 	onOverload func(effortIndex int)
 	// onWarning is called, possibly often and concurrently, while the audio is unusable.
 	onWarning func(error)
+	// staleSilence is the silence of the input after which its end discards what ffmpeg still holds.
+	staleSilence time.Duration
 }
 
 // transcode passes a host's media through ffmpeg into queues. Each track has its own processes, so that neither
@@ -86,11 +88,11 @@ func transcode(ctx context.Context, options transcodeOptions, host hostConnectio
 
 	var showTimeline timeline.Timeline
 	var frameEnd frameEndDetector
-	// silenceEndTime is when a packet last ended a silence of minSilentDuration, or 0.
+	// silenceEndTime is when a packet last ended a silence of options.staleSilence, or 0.
 	var lastPacketTime, silenceEndTime time.Duration
 	routePacket := func(next packet) error {
 		now := time.Since(startTime)
-		if lastPacketTime > 0 && now-lastPacketTime >= minSilentDuration {
+		if lastPacketTime > 0 && now-lastPacketTime >= options.staleSilence {
 			silenceEndTime = now
 		}
 		lastPacketTime = now
@@ -116,7 +118,7 @@ func transcode(ctx context.Context, options transcodeOptions, host hostConnectio
 	}
 	// The frames that were held during a final silence would take the show back from a standby.
 	endTime := time.Since(startTime)
-	isOutputStale.Store(endTime-lastPacketTime >= minSilentDuration || silenceEndTime > 0 && endTime-silenceEndTime < maxReplayAge)
+	isOutputStale.Store(endTime-lastPacketTime >= options.staleSilence || silenceEndTime > 0 && endTime-silenceEndTime < maxReplayAge)
 	close(audioPackets)
 	close(videoPackets)
 	tracks.Wait()

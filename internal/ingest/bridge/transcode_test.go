@@ -22,7 +22,7 @@ func runWithEachFFmpeg(t *testing.T, test func(*testing.T, transcodeOptions)) {
 	for name, program := range map[string]string{"latest": "ffmpeg", "debian": "/usr/bin/ffmpeg"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			test(t, transcodeOptions{testtool.FindProgram(t, program), Renditions{{320, 1000}}, func(int) {}, func(error) {}})
+			test(t, makeOptions(testtool.FindProgram(t, program), Renditions{{320, 1000}}))
 		})
 	}
 }
@@ -172,9 +172,8 @@ func TestOverloadSkipsVideoAndLowersTheEffort(t *testing.T) {
 		effortLevels[0].preset, testtool.FindProgram(t, "ffmpeg"))
 	requireNoError(t, os.WriteFile(ffmpegPath, []byte(script), 0o700))
 	var effortIndexes []int
-	options := transcodeOptions{ffmpegPath, defaultRenditions, func(index int) {
-		effortIndexes = append(effortIndexes, index)
-	}, func(error) {}}
+	options := makeOptions(ffmpegPath, defaultRenditions)
+	options.onOverload = func(index int) { effortIndexes = append(effortIndexes, index) }
 	clip := encodeClip(t, "-f lavfi -i testsrc2=s=64x64:r=30 -f lavfi -i sine -g 30 -t 7")
 	show, err := transcodeWithOptions(t, options, writeInRealTime(clip, new([]time.Time)))
 	requireNoError(t, err)
