@@ -118,6 +118,7 @@ type Group struct {
 	status        Status
 	leader        Leader
 	leaderChanged chan struct{}
+	// commonVersion is the highest version of commands that all voters apply. A voter below it cannot join any more.
 	commonVersion int
 	proposals
 }
@@ -202,13 +203,6 @@ func (g *Group) setLeader(leader Leader) {
 	}
 	g.mutex.Unlock()
 	abandoned.failAll()
-}
-
-// GetCommonVersion returns the highest version of commands that all voters apply. A voter below it cannot join any more.
-func (g *Group) GetCommonVersion() int {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.commonVersion
 }
 
 // GetStatus returns the present status.

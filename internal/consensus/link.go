@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 const (
@@ -54,10 +55,7 @@ func (v *voter) dialLinks(id uint64) error {
 		if timeout.Stop(); err == nil {
 			err = v.runLink(stream)
 		}
-		cancel()
-		select {
-		case <-v.ctx.Done():
-		case <-time.After(redialInterval):
+		if cancel(); periodic.Sleep(v.ctx, redialInterval) {
 			warnings.Do(func() { v.options.Logger.Info("no link to a voter", "address", v.options.Voters[id-1], "error", err) })
 		}
 	}

@@ -21,6 +21,7 @@ var mutations = []testtool.Mutation{
 	{"checksum", "storage.go", "crc32.Checksum(data[recordHeaderSize:size], checksumTable) != binary.LittleEndian.Uint32(data[4:])", "false"},
 	{"read proves the leadership", "proposals.go", "b.reads = append(b.reads, done)", "close(done)"},
 	{"leader applies earlier terms first", "voter.go", " && v.applied.Term == v.term", ""},
+	{"split vote ends at once", "voter.go", "case v.outranksRival(message):", "case false:"},
 	{"time never decreases", "applier.go", "max(a.Time, header.Time)", "header.Time"},
 }
 

@@ -16,7 +16,7 @@ const (
 	commandOverhead = 64
 )
 
-// The errors of Submit, Propose and ReadIndex.
+// The errors of Submit and ReadIndex.
 var (
 	ErrNotLeader      = errors.New("this voter is not the leader")
 	ErrOverloaded     = errors.New("too many commands wait for a commit")
@@ -105,22 +105,6 @@ func (g *Group) Submit(command []byte, done func(result any, err error)) {
 	})
 	if err != nil && done != nil {
 		done(nil, err)
-	}
-}
-
-// Propose is the blocking form of Submit. After the end of ctx, the command may still be applied.
-func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
-	var result any
-	done := make(chan error, 1)
-	g.Submit(command, func(value any, err error) {
-		result = value
-		done <- err
-	})
-	select {
-	case err := <-done:
-		return result, err
-	case <-ctx.Done():
-		return nil, ctx.Err()
 	}
 }
 

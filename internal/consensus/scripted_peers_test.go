@@ -167,6 +167,29 @@ func TestCandidateIgnoresVotesAfterAPause(t *testing.T) {
 	}
 }
 
+func TestCandidateThatOutranksItsRivalCampaignsAgainAtOnce(t *testing.T) {
+	ownLast := logPosition{1, 1}
+	// The real voter has the highest ID, so it outranks only a rival with a worse log.
+	for rivalLast, shouldCampaign := range map[logPosition]bool{{}: true, ownLast: false, {1, 2}: false} {
+		synctest.Test(t, func(t *testing.T) {
+			p, peer := startScriptedPeers(t), peerReport{State: consensus.StateFollower, Term: 1}
+			p.connect(peer, peer, peer, peer)
+			p.send(0, raftpb.MsgApp, 2, logPosition{}, ownLast)
+			for p.hasReceived(raftpb.MsgPreVote); !p.hasReceived(raftpb.MsgPreVote); {
+				time.Sleep(time.Millisecond)
+			}
+			p.send(0, raftpb.MsgPreVoteResp, 3, logPosition{})
+			p.send(1, raftpb.MsgPreVoteResp, 3, logPosition{})
+			if time.Sleep(2 * oneWayDelay); !p.hasReceived(raftpb.MsgVote) {
+				t.Fatal("the voter is no candidate after a majority's pre-votes")
+			}
+			if p.send(2, raftpb.MsgVote, 3, rivalLast); p.hasReceived(raftpb.MsgPreVote) != shouldCampaign {
+				t.Errorf("rival's log ends at %+v: expected shouldCampaign = %v", rivalLast, shouldCampaign)
+			}
+		})
+	}
+}
+
 func TestEntriesAfterADamagedRecordDoNotContinueTheLogThatItReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, peer := startScriptedPeers(t), peerReport{State: consensus.StateFollower, Term: 1}

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 const (
@@ -86,10 +87,7 @@ func (v *voter) handleSnapshotOffer(offer *raftpb.Message) {
 		header, err := v.fetchSnapshotFile(address)
 		v.options.Logger.Info("fetched a snapshot", "address", address, "index", header.Position.Index, "error", err)
 		if err != nil {
-			select {
-			case <-v.ctx.Done():
-			case <-time.After(electionTimeout):
-			}
+			periodic.Sleep(v.ctx, electionTimeout)
 		}
 		v.inbox.post(func() error {
 			if err == nil && getGeneration(header.Position.Term) <= getGeneration(v.snapshotOffer.GetTerm()) {

@@ -18,6 +18,7 @@ import (
 	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/store/replica"
 	"github.com/liverelay/liverelay/internal/support/metric"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 const (
@@ -94,10 +95,7 @@ func (n *node) waitForSingleGroup(ctx context.Context) {
 			return
 		}
 		n.logger.Error("not starting the voter, because the deployment could have two registries", "error", err)
-		select {
-		case <-ctx.Done():
-		case <-time.After(voterStatusTimeout):
-		}
+		periodic.Sleep(ctx, voterStatusTimeout)
 	}
 }
 

@@ -60,3 +60,11 @@ func PickEarlier(first, second time.Time) time.Time {
 	}
 	return first
 }
+
+// PickLater returns the later of two times.
+func PickLater(first, second time.Time) time.Time {
+	if second.After(first) {
+		return second
+	}
+	return first
+}

@@ -25,7 +25,7 @@ func makeHost(token byte) origin.Host {
 
 func checkState(t *testing.T, name string, publication *origin.Publication, expected origin.State) {
 	t.Helper()
-	if state := publication.State(); state != expected {
+	if state := publication.State(); state != expected && (expected != origin.StateWaiting || !state.IsWaiting()) {
 		t.Errorf("%s: state = %d, expected %d", name, state, expected)
 	}
 }

@@ -135,7 +135,7 @@ func (d *Detector) followRegistry(ctx context.Context) {
 			if self := d.options.Members.GetSelf(); isRegistrant && d.isConnected.Load() {
 				request = registration{self.Name, self.NodeAddress, self.GossipAddress}
 			}
-			relays, _ = d.options.Registry.fetchRelays(ctx, request)
+			relays = d.options.Registry.fetchRelays(ctx, request)
 		}
 		d.registeredRelays.Store(&relays)
 		select {

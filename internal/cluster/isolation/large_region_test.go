@@ -150,7 +150,7 @@ func TestRelayThatStartsInALargeMinorityIsIsolated(t *testing.T) {
 			time.Sleep(2 * time.Second)
 			checkIsolated(t, fmt.Sprint("after a start at ", delay), relays, "r1", 1)
 			// A registration would tell the relays that start later that their side is connected.
-			if registered, _ := options.Registry.fetchRelays(t.Context(), registration{}); len(registered) != registrantCount {
+			if registered := options.Registry.fetchRelays(t.Context(), registration{}); len(registered) != registrantCount {
 				t.Errorf("delay = %v: %d relays are registered, expected only the %d of the other side", delay, len(registered), registrantCount)
 			}
 		})

@@ -2,7 +2,6 @@ package isolation
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"net/http"
 	"net/netip"
@@ -60,9 +59,7 @@ type RegistryClient struct {
 }
 
 // fetchRelays sends request to all stores, and returns the relays in the answers of a majority, or else in all answers.
-func (c RegistryClient) fetchRelays(
-	ctx context.Context, request registration,
-) (relays []membership.Member, hasQuorum bool) {
+func (c RegistryClient) fetchRelays(ctx context.Context, request registration) (relays []membership.Member) {
 	type result struct {
 		relays []registration
 		err    error
@@ -77,13 +74,11 @@ func (c RegistryClient) fetchRelays(
 		}()
 	}
 	answerCount := 0
-	for index := 0; index < len(c.StoreAddresses) && !hasQuorum; index++ {
+	for index := 0; index < len(c.StoreAddresses) && 2*answerCount <= len(c.StoreAddresses); index++ {
 		next := <-results
-		// An error status, as from a store without a registry, proves contact too.
-		if _, isRefusal := errors.AsType[*rpc.Error](next.err); next.err == nil || isRefusal {
+		if next.err == nil {
 			answerCount++
 		}
-		hasQuorum = 2*answerCount > len(c.StoreAddresses)
 		for _, relay := range next.relays {
 			relays = addMembers(relays, []membership.Member{{
 				Name: relay.Name, ID: ids.DeriveRelayID(relay.Name), Role: membership.RoleRelay,
@@ -91,7 +86,7 @@ func (c RegistryClient) fetchRelays(
 			}})
 		}
 	}
-	return relays, hasQuorum
+	return relays
 }
 
 // addMembers appends those of added whose ID is not among members.

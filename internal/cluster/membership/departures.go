@@ -2,7 +2,6 @@ package membership
 
 import (
 	"maps"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -21,8 +20,6 @@ type Departure struct {
 	HasStopped bool `json:"-"`
 	// NodeAddress is the member's last node RPC address. It is empty in a departure that was decoded from JSON.
 	NodeAddress string `json:"-"`
-
-	address netip.AddrPort
 }
 
 // ListDepartures returns the nodes that went down in the last hour and have not returned.
@@ -65,7 +62,6 @@ func (l *List) handleExitNotice(kind byte, notice drainNotice) {
 	for index, departure := range l.departures {
 		if departure.Name == notice.Name {
 			l.departures[index].HasStopped = true
-			l.recordSeedDeparture(departure.address, hasDrained)
 		}
 	}
 	if hasDrained {
@@ -83,18 +79,7 @@ func (l *List) handleExitNotice(kind byte, notice drainNotice) {
 // recordDeparture requires the mutex.
 func (l *List) recordDeparture(member Member, hasStopped bool) {
 	if member.Name != "" && !member.Draining {
-		l.departures = append(l.departures,
-			Departure{member.Name, member.Role, time.Now(), hasStopped, member.NodeAddress, member.GossipAddress})
-	}
-	l.recordSeedDeparture(member.GossipAddress, member.Draining)
-}
-
-// recordSeedDeparture ignores the addresses of other members. It requires the mutex.
-func (l *List) recordSeedDeparture(address netip.AddrPort, hasDrained bool) {
-	for _, addresses := range l.seedAddresses {
-		if slices.Contains(addresses, address) {
-			l.drainedSeeds[address] = hasDrained
-		}
+		l.departures = append(l.departures, Departure{member.Name, member.Role, time.Now(), hasStopped, member.NodeAddress})
 	}
 }
 

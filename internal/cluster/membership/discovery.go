@@ -41,9 +41,7 @@ func (l *List) contactSeed(ctx context.Context, resolver Resolver, seed string) 
 		if err != nil {
 			l.logger.Debug("gossip seed has no address", "seed", seed, "error", err)
 		}
-		addresses = l.selectOwnFamily(addresses)
-		l.recordSeed(seed, addresses)
-		l.contactAddresses(addresses)
+		l.contactAddresses(l.selectOwnFamily(addresses))
 		select {
 		case <-ctx.Done():
 			return
@@ -76,44 +74,6 @@ func (l *List) selectOwnFamily(addresses []netip.AddrPort) []netip.AddrPort {
 		return sameFamily
 	}
 	return addresses
-}
-
-func (l *List) recordSeed(seed string, addresses []netip.AddrPort) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if len(addresses) > 0 || l.seedAddresses[seed] == nil {
-		l.seedAddresses[seed] = addresses
-	}
-}
-
-// ListMissingSeeds returns the seeds' addresses that belong to no member, if they outnumber those that do. A seed that
-// has never resolved counts as one address. A node that has started while it is cut off knows of no other loss.
-// A seed that has drained is not missing.
-func (l *List) ListMissingSeeds() (missingSeeds []string) {
-	isMember := map[netip.AddrPort]bool{}
-	for _, member := range l.GetMembers() {
-		isMember[member.GossipAddress] = true
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	memberCount := 0
-	for seed, addresses := range l.seedAddresses {
-		if len(addresses) == 0 {
-			missingSeeds = append(missingSeeds, seed)
-		}
-		for _, address := range addresses {
-			if isMember[address] {
-				memberCount++
-			} else if !l.drainedSeeds[address] {
-				missingSeeds = append(missingSeeds, address.String())
-			}
-		}
-	}
-	if len(missingSeeds) <= memberCount {
-		return nil
-	}
-	slices.Sort(missingSeeds)
-	return missingSeeds
 }
 
 // contactAddresses exchanges state with a few non-members among one seed's addresses, and greets one member.

@@ -67,17 +67,6 @@ func TestDrainedMemberIsNoDepartureWithoutGossipOfItsDrain(t *testing.T) {
 	})
 }
 
-func TestMissingSeedsAreListedOnlyAsAMajority(t *testing.T) {
-	t.Parallel()
-	seed, deadSeeds := startList(t, makeOptions("seed")), []string{"127.0.0.1:1", "127.0.0.1:2"}
-	cutOff := startList(t, makeOptions("cut-off", append([]string{seed.GetAddress()}, deadSeeds...)...))
-	connected := startList(t, makeOptions("connected", seed.GetAddress(), deadSeeds[0]))
-	waitForMember(t, connected, seed)
-	waitUntil(t, "the missing seeds", func() bool {
-		return slices.Equal(cutOff.ListMissingSeeds(), deadSeeds) && connected.ListMissingSeeds() == nil
-	})
-}
-
 func TestDepartureTellsAStopFromACrash(t *testing.T) {
 	t.Parallel()
 	seed := startList(t, makeOptions("seed"))

@@ -25,6 +25,8 @@ const (
 	StateLoading State = iota
 	// StateWaiting caches them until it becomes the source.
 	StateWaiting
+	// StateDisplaced is StateWaiting for a former source, whose route another has superseded or that has expired.
+	StateDisplaced
 	// StateActive is the show's source.
 	StateActive
 	// StateReplaced means that a later publisher has taken over.
@@ -39,6 +41,9 @@ const (
 	StateClosed
 )
 
+// IsWaiting reports whether the publication may become the source.
+func (s State) IsWaiting() bool { return s == StateWaiting || s == StateDisplaced }
+
 // IsFinal reports whether the publication drops all further frames.
 func (s State) IsFinal() bool { return s >= StateReplaced }
 
@@ -50,8 +55,7 @@ type Publication struct {
 	// Only the owner of the Source uses these. sentReport is what the registry has got.
 	report, sentReport succession.Report
 	// mediaTime is the latest lastFrameTime outside a backlog.
-	mediaTime    time.Time
-	wasDisplaced bool
+	mediaTime time.Time
 
 	// mutex is taken before a stream's. Only the owner of the Source changes state and waitingCache.
 	mutex sync.Mutex
@@ -87,7 +91,7 @@ func (p *Publication) AppendFrame(frame *media.Frame) {
 	switch p.state {
 	case StateActive:
 		p.appendToStream(now, frame)
-	case StateLoading, StateWaiting:
+	case StateLoading, StateWaiting, StateDisplaced:
 		appendAtNextPosition(p.waitingCache, 1, frame)
 	}
 }
@@ -114,10 +118,10 @@ func (p *Publication) finishLoading() {
 	}
 }
 
-func (p *Publication) startWaiting(frames []*media.Frame) {
+func (p *Publication) markDisplaced(frames []*media.Frame) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.state = StateWaiting
+	p.state = StateDisplaced
 	p.waitingCache = media.NewStream()
 	for _, frame := range frames {
 		appendAtNextPosition(p.waitingCache, 1, frame.Clone())

@@ -116,7 +116,7 @@ func (s *Source) updatePublications(now time.Time) {
 	for _, p := range s.publications {
 		p.updateStatus(now)
 		p.report.IsSourceSilent, p.report.MinRevision = false, 0
-		if p.state != StateWaiting || p.report.Status != succession.StatusSending || s.mustClose(p) {
+		if !p.state.IsWaiting() || p.report.Status != succession.StatusSending || s.mustClose(p) {
 			continue
 		}
 		if situation := s.describeSituation(now, p); situation.ShouldStart() {
@@ -145,20 +145,20 @@ func (s *Source) mustClose(p *Publication) bool {
 }
 
 func (s *Source) describeSituation(now time.Time, p *Publication) succession.Situation {
-	observedDuration := now.Sub(s.relay.resumeTime)
 	situation := succession.Situation{
 		Connection: p.report.Connection, Publisher: p.report.Publisher.ID, IsStandby: p.report.Publisher.IsStandby,
 		Decision:      &s.decision,
 		RouteRevision: s.route.Revision, RouteConnection: s.route.Connection, RoutePublisher: s.route.Publisher,
-		IsRouteStandby: s.route.IsStandby,
-		FrameSilence:   min(s.MeasureSilence(now), observedDuration), MediaSilence: min(s.MeasureMediaSilence(now), observedDuration),
+		IsRouteStandby:  s.route.IsStandby,
+		FrameSilence:    s.relay.pauses.limitSilence(now, s.MeasureSilence(now)),
+		MediaSilence:    s.relay.pauses.limitSilence(now, s.MeasureMediaSilence(now)),
 		RegistrySilence: s.relay.Registry.MeasureSilence(now), RegistryTime: s.relay.Registry.GetTime(),
 	}
 	if s.route.HasEnded || s.IsEndedByOperator() {
 		situation.RouteStatus = succession.RouteEnded
 	} else if s.route.IsLive(now) {
 		situation.RouteStatus = succession.RouteLive
-		situation.IsMediaPathCut = p.wasDisplaced && !s.loadTime(&s.lastFrameOffset).After(s.changeTime) &&
+		situation.IsMediaPathCut = p.state == StateDisplaced && !s.loadTime(&s.lastFrameOffset).After(s.changeTime) &&
 			!s.route.IsSilent && now.Sub(s.route.AliveTime) < succession.SilenceTimeout
 	}
 	return situation
@@ -222,8 +222,8 @@ func (s *Source) displaceActive(now time.Time) {
 	if s.active.updateStatus(now); s.active.report.Status == succession.StatusSending {
 		frames = s.Stream.ListStartFrames()
 	}
-	s.active.startWaiting(frames)
-	s.active.wasDisplaced, s.active = true, nil
+	s.active.markDisplaced(frames)
+	s.active = nil
 }
 
 // removePublication puts publication into a final state, and ends the route if publication is its source.

@@ -15,15 +15,8 @@ import (
 	"github.com/liverelay/liverelay/internal/shows/succession"
 )
 
-const (
-	// After a gap of minPause between two ticks, a show's silence says nothing about its source.
-	minPause = succession.StallTimeout / 2
-	// After one of minBacklogPause, the frames of backlogDuration may have been queued at its start, and are no sign of life.
-	minBacklogPause = 2 * time.Second
-	backlogDuration = time.Second
-	// minRegistryLead exceeds the error with which a relay estimates the registry's clock.
-	minRegistryLead = time.Second
-)
+// minRegistryLead exceeds the error with which a relay estimates the registry's clock.
+const minRegistryLead = time.Second
 
 // Registry is the part of *registry.Client that an origin uses.
 type Registry interface {
@@ -46,27 +39,18 @@ type Relay struct {
 	GetRegionTime func() time.Time
 	Logger        *slog.Logger
 
-	tickTime, resumeTime, backlogEndTime time.Time
-	// registrySilenceTime is the latest tick at which the registry's answers were overdue.
-	registrySilenceTime time.Time
-	latestOffer         atomic.Int64
+	pauses      pauseDetector
+	contact     registryContact
+	latestOffer atomic.Int64
 	// registryLead is how far the registry's clock, which dates the cues, is ahead of the region's. That clock does not
 	// follow a correction backwards, so the two can differ for days.
 	registryLead atomic.Int64
 }
 
-// RecordTick precedes the updates of all Sources, at least every 100 ms. It notices pauses of this process.
+// RecordTick precedes the updates of all Sources, at least every 100 ms.
 func (r *Relay) RecordTick(now time.Time) {
-	if gap := now.Sub(r.tickTime); !r.tickTime.IsZero() && gap >= minPause {
-		r.resumeTime = now
-		if gap >= minBacklogPause {
-			r.backlogEndTime = now.Add(backlogDuration)
-		}
-	}
-	r.tickTime = now
-	if r.Registry.MeasureSilence(now) >= succession.RegistryTimeout {
-		r.registrySilenceTime = now
-	}
+	r.pauses.recordTick(now)
+	r.contact.recordTick(now, r.Registry.MeasureSilence(now))
 	lead := r.Registry.GetTime().Sub(r.GetRegionTime())
 	if lead.Abs() < minRegistryLead {
 		lead = 0

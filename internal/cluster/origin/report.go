@@ -5,6 +5,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/shows/succession"
+	"github.com/liverelay/liverelay/internal/transport"
 )
 
 // This file tells the registry what a publication delivers. A publisher that crashes stays connected until its session
@@ -16,8 +17,6 @@ const (
 	maxKeyframeWait = 15 * time.Second
 	// maxAbsenceLead is the timeout of a publisher's session. One that is still connected has sent a packet since.
 	maxAbsenceLead = 30 * time.Second
-	// registryReturnSpread is how much later than one relay another may reach the registry again, because of its redial interval.
-	registryReturnSpread = 4 * time.Second
 )
 
 // updateStatus sets Status, StatusTime and HasVideoStopped of the report.
@@ -25,8 +24,8 @@ func (p *Publication) updateStatus(now time.Time) {
 	p.mutex.Lock()
 	frameTime, videoTime, returnTime := p.lastFrameTime, p.lastVideoTime, p.returnTime
 	p.mutex.Unlock()
-	if frameTime.After(p.source.relay.backlogEndTime) {
-		p.mediaTime = pickLater(p.mediaTime, frameTime)
+	if p.source.relay.pauses.isAfterBacklog(frameTime) {
+		p.mediaTime = transport.PickLater(p.mediaTime, frameTime)
 	}
 	status, statusTime := succession.StatusSending, returnTime
 	switch silence := now.Sub(p.mediaTime); {
@@ -69,7 +68,7 @@ func (p *Publication) wouldStopPicture(now time.Time) bool {
 // that the registry may have lost in the same outage as this relay. The registry would pick whichever is reported first.
 func (p *Publication) wouldDisplaceUnreportedSource(now time.Time) bool {
 	s := p.source
-	return p.report.Publisher.IsStandby && now.Sub(s.relay.registrySilenceTime) < registryReturnSpread &&
+	return p.report.Publisher.IsStandby && s.relay.contact.state != contactSteady &&
 		s.route.IsLive(now) && !s.route.IsStandby && s.MeasureMediaSilence(now) < succession.SourceSilenceTimeout
 }
 
@@ -93,9 +92,9 @@ func (p *Publication) sendReport() {
 
 func (p *Publication) reportClose(now time.Time) {
 	p.updateStatus(now)
-	relay, absenceTime := p.source.relay, p.mediaTime
-	if now.After(relay.backlogEndTime.Add(maxAbsenceLead)) { // A pause restarts the session's timeout.
-		absenceTime = pickLater(absenceTime, now.Add(-maxAbsenceLead))
+	absenceTime, packetTime := p.mediaTime, now.Add(-maxAbsenceLead)
+	if p.source.relay.pauses.isAfterBacklog(packetTime) { // A pause restarts the session's timeout.
+		absenceTime = transport.PickLater(absenceTime, packetTime)
 	}
 	p.report.Status, p.report.StatusTime = succession.StatusClosed, p.convertTime(now, absenceTime)
 	p.sendReport()

@@ -7,6 +7,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/route"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/shows/succession"
+	"github.com/liverelay/liverelay/internal/transport"
 )
 
 // finalFrameRetention is how long the cache outlasts its publisher, so that playing viewers get the last frames.
@@ -89,7 +90,7 @@ func (s *Source) Update(now time.Time) {
 		s.endOwnRoute(now)
 	case s.active != nil:
 		s.route.AliveTime = now
-	case frameTime.After(s.changeTime) && frameTime.After(s.relay.backlogEndTime):
+	case frameTime.After(s.changeTime) && s.relay.pauses.isAfterBacklog(frameTime):
 		s.extendAliveTime(frameTime)
 	}
 	s.enforceShowEnd()
@@ -107,7 +108,7 @@ func (s *Source) ApplyRoute(now time.Time, received route.Entry) {
 			s.displaceActive(now)
 		}
 		if order == 0 {
-			received.StartTime, received.AliveTime = s.route.StartTime, pickLater(received.AliveTime, s.route.AliveTime)
+			received.StartTime, received.AliveTime = s.route.StartTime, transport.PickLater(received.AliveTime, s.route.AliveTime)
 		}
 		s.route = received
 		// This relay's own route dates from before its restart, or belongs to its other feed of the show.
@@ -123,14 +124,7 @@ func (s *Source) ApplyRoute(now time.Time, received route.Entry) {
 }
 
 func (s *Source) extendAliveTime(aliveTime time.Time) {
-	s.route.AliveTime = pickLater(s.route.AliveTime, aliveTime)
-}
-
-func pickLater(first, second time.Time) time.Time {
-	if first.After(second) {
-		return first
-	}
-	return second
+	s.route.AliveTime = transport.PickLater(s.route.AliveTime, aliveTime)
 }
 
 func (s *Source) handleRouteChange(now time.Time) {

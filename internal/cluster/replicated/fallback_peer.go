@@ -12,6 +12,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/support/fileio"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 // A store learns the addresses of each region's relays from its peers. While all those peers fail, it uses another
@@ -76,10 +77,10 @@ func (l *Log[K, E]) fetchRelayList(ctx context.Context, address string, relays *
 func (l *Log[K, E]) maintainFallbackPeer(ctx context.Context, region string, peers *sourceTable) {
 	configured, relays := l.options.PeerRegions[region], loadRelayList(l.options.Directory, region)
 	probeRelay := func(address string) bool { return l.fetchRelayList(ctx, address, relays) }
-	for ; ctx.Err() == nil; waitForDuration(ctx, repairInterval) {
+	for ; ctx.Err() == nil; periodic.Sleep(ctx, repairInterval) {
 		if working := peers.omitFailedSources(configured); len(working) > 0 {
 			probeRelay(working[rand.IntN(len(working))])
-			waitForDuration(ctx, pollDuration-repairInterval)
+			periodic.Sleep(ctx, pollDuration-repairInterval)
 			continue
 		}
 		candidates := omitAddresses(relays.addresses, configured)
@@ -107,6 +108,6 @@ func (l *Log[K, E]) useFallbackPeer(ctx context.Context, address string, relays 
 		if !l.fetchRelayList(ctx, address, relays) && fallback.countSources().failed > 0 {
 			return
 		}
-		waitForDuration(ctx, pollDuration)
+		periodic.Sleep(ctx, pollDuration)
 	}
 }

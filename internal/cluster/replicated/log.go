@@ -116,8 +116,7 @@ type Log[K comparable, E Entry[K, E]] struct {
 	lastSequence uint64
 	keyCount     int
 	// appended is closed and replaced when log grows.
-	appended    chan struct{}
-	subscribers []func()
+	appended chan struct{}
 	// unpublishedKeys belong to the entries that this node has raised and not yet stored.
 	unpublishedKeys map[K]struct{}
 }
@@ -183,13 +182,6 @@ func (l *Log[K, E]) VisitEntries(yield func(E) bool) {
 	l.merged.Range(func(_, value any) bool { return yield(value.(E)) })
 }
 
-// Subscribe calls notify after each batch of new entries. notify must not block or add entries.
-func (l *Log[K, E]) Subscribe(notify func()) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.subscribers = append(l.subscribers, notify)
-}
-
 // GetEntryCount returns the number of versions held.
 func (l *Log[K, E]) GetEntryCount() int {
 	l.mutex.Lock()
@@ -212,29 +204,20 @@ func (l *Log[K, E]) AddEntries(entries []E) error {
 			return err
 		}
 	}
-	hasGrown, err := l.commitBatch(l.batches.joinBatch(entries))
-	if hasGrown {
-		l.notifySubscribers()
-	}
-	return err
-}
-
-// commitBatch adds the entries of joined, unless another call has done so.
-func (l *Log[K, E]) commitBatch(joined *batch[E]) (hasGrown bool, err error) {
+	joined := l.batches.joinBatch(entries)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !l.batches.takeBatch(joined) {
-		return false, joined.err
+	if !l.batches.takeBatch(joined) { // Another call has added it.
+		return joined.err
 	}
 	added := l.selectNewEntries(joined.entries)
 	if len(added) > 0 && l.options.IsStore {
 		joined.err = l.writeFile(l.file.appendEntries, added)
 	}
-	if len(added) == 0 || joined.err != nil {
-		return false, joined.err
+	if len(added) > 0 && joined.err == nil {
+		l.mergeEntries(added)
 	}
-	l.mergeEntries(added)
-	return true, nil
+	return joined.err
 }
 
 // selectNewEntries returns the entries that, once corrected, extend the set. It requires mutex.
@@ -288,15 +271,6 @@ func (l *Log[K, E]) mergeEntries(entries []E) {
 	}
 	close(l.appended)
 	l.appended = make(chan struct{})
-}
-
-func (l *Log[K, E]) notifySubscribers() {
-	l.mutex.Lock()
-	subscribers := l.subscribers
-	l.mutex.Unlock()
-	for _, notify := range subscribers {
-		notify()
-	}
 }
 
 // sliceLog returns the entries after sequence. It requires mutex.

@@ -19,6 +19,7 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 var quietLogger = slog.New(slog.DiscardHandler)
@@ -161,19 +162,12 @@ func TestRevocationNeedsQuorumSurvivesRestartsAndCrossesRegions(t *testing.T) {
 	}
 
 	remote[3].start(t)
-	notified := make(chan struct{})
-	markNotified := sync.OnceFunc(func() { close(notified) })
-	remote[3].Subscribe(func() {
-		if remote[3].GetEntryCount() == len(backlog)+1 {
-			markNotified()
-		}
-	})
 	remote[0].options.PeerRegions = map[string][]string{"local": {relay.address}}
 	remote[0].start(t)
-	select {
-	case <-notified:
-	case <-ctx.Done():
-		t.Fatal("the remote relay's subscriber was not called")
+	for remote[3].GetEntryCount() != len(backlog)+1 {
+		if !periodic.Sleep(ctx, time.Millisecond) {
+			t.Fatalf("the remote relay has %d entries, expected %d", remote[3].GetEntryCount(), len(backlog)+1)
+		}
 	}
 	if !remote[3].IsRevoked(identity) {
 		t.Error("the remote relay accepts the token")

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 // ClockTolerance is the largest difference at which an issuer's clock counts as equal to the region's.
@@ -141,7 +143,7 @@ func (l *Log[K, E]) hasPreciseStoreClocks() bool {
 
 // WaitForStoreClocks returns nil once hasPreciseStoreClocks is true, or ErrNoQuorum when ctx ends.
 func (l *Log[K, E]) WaitForStoreClocks(ctx context.Context) error {
-	for ; !l.hasPreciseStoreClocks(); waitForDuration(ctx, minRetryDelay) {
+	for ; !l.hasPreciseStoreClocks(); periodic.Sleep(ctx, minRetryDelay) {
 		if ctx.Err() != nil {
 			return ErrNoQuorum
 		}

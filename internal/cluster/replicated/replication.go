@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 const (
@@ -73,7 +74,7 @@ func (l *Log[K, E]) Run(ctx context.Context) {
 		tasks.Go(func() { l.runOnChange(ctx, func() bool { return l.writeUnpublished(ctx) }) })
 	}
 	var compactionTime time.Time
-	for waitForDuration(ctx, time.Minute); ctx.Err() == nil; waitForDuration(ctx, time.Minute) {
+	for periodic.Sleep(ctx, time.Minute) {
 		isDue := time.Since(compactionTime) >= time.Hour || l.schema.IsCompactionDue != nil && l.schema.IsCompactionDue(l.earliestTime())
 		if !isDue || !l.HasStoreClocks() {
 			continue
@@ -92,7 +93,7 @@ func (l *Log[K, E]) runOnChange(ctx context.Context, task func() (ok bool)) {
 		appended := l.appended
 		l.mutex.Unlock()
 		if !task() {
-			waitForDuration(ctx, taskRetryDelay)
+			periodic.Sleep(ctx, taskRetryDelay)
 			continue
 		}
 		select {
@@ -123,7 +124,7 @@ func (l *Log[K, E]) followNode(
 			if retryDelay < maxRetryDelay && 2*retryDelay >= maxRetryDelay {
 				l.options.Logger.Warn("cannot follow the log of a node", "address", address, "error", err)
 			}
-			waitForDuration(ctx, retryDelay)
+			periodic.Sleep(ctx, retryDelay)
 			retryDelay = min(2*retryDelay, maxRetryDelay)
 			continue
 		}
@@ -156,13 +157,6 @@ func (l *Log[K, E]) copyPage(
 		progress.position = response.Next
 	}
 	return response, err
-}
-
-func waitForDuration(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }
 
 func (l *Log[K, E]) handlePoll(ctx context.Context, request pollRequest) (page[E], error) {

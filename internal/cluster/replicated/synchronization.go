@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 // Without a store quorum, a relay or gateway copies the sets of other members and regions in rounds.
@@ -102,12 +104,12 @@ func (l *Log[K, E]) followMembers(ctx context.Context) {
 	startTime := time.Now()
 	for round := 1; ctx.Err() == nil; round++ {
 		if !l.IsSynchronized() {
-			waitForDuration(ctx, fallbackDelay)
+			periodic.Sleep(ctx, fallbackDelay)
 		}
 		if remaining := overdueDelay - time.Since(l.quorumTime.load()); remaining > 0 {
 			current = outage{}
 			members.removeSources()
-			waitForDuration(ctx, remaining)
+			periodic.Sleep(ctx, remaining)
 			continue
 		}
 		roundTime, wasSynchronized := time.Now(), l.IsSynchronized()
@@ -135,7 +137,7 @@ func (l *Log[K, E]) finishRound(ctx context.Context, roundTime time.Time, member
 		return stores.copied + stores.refused
 	}
 	if countStoreAnswers() < len(l.options.StoreAddresses) {
-		waitForDuration(ctx, repairInterval-time.Since(roundTime))
+		periodic.Sleep(ctx, repairInterval-time.Since(roundTime))
 	}
 	askedCount := members.copied + members.failed + len(l.options.StoreAddresses)
 	answerCount := members.copied + members.refused + countStoreAnswers()
@@ -144,7 +146,7 @@ func (l *Log[K, E]) finishRound(ctx context.Context, roundTime time.Time, member
 		l.partialPageTime.load().Before(roundTime) {
 		l.renewalTime.advanceTo(roundTime)
 	}
-	waitForDuration(ctx, repairInterval-time.Since(roundTime))
+	periodic.Sleep(ctx, repairInterval-time.Since(roundTime))
 }
 
 // hasFallbackSource applies rules 2 and 3 of IsSynchronized.

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 // ErrNoQuorum means that fewer than a majority of the stores confirmed an entry. It may still spread.
@@ -31,7 +32,7 @@ func (l *Log[K, E]) writeToRegion(ctx context.Context, entries []E) error {
 	defer calls.Wait()
 	for _, address := range l.options.ListMemberAddresses() {
 		calls.Go(func() {
-			for ; ctx.Err() == nil; waitForDuration(ctx, fallbackDelay) {
+			for ; ctx.Err() == nil; periodic.Sleep(ctx, fallbackDelay) {
 				err := <-l.sendEntries(ctx, []string{address}, entries)
 				if err == nil {
 					return
@@ -74,10 +75,9 @@ func (l *Log[K, E]) handleBroadcast(ctx context.Context, entries []E) (struct{},
 // PublishEntry adds entry to a member's copy at once. Run writes it to the stores, and retries until they have it.
 func (l *Log[K, E]) PublishEntry(entry E) {
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	l.unpublishedKeys[entry.Key()] = struct{}{}
 	l.mergeEntries([]E{entry})
-	l.mutex.Unlock()
-	l.notifySubscribers()
 }
 
 // writeUnpublished writes the entries of unpublishedKeys to the stores, and reports whether all are stored.
@@ -114,7 +114,7 @@ func (l *Log[K, E]) handleAdd(_ context.Context, entries []E) (struct{}, error) 
 		defer finishSaving()
 		l.saveCopy(false)
 	}()
-	waitForDuration(saving, memberCallTimeout)
+	periodic.Sleep(saving, memberCallTimeout)
 	return struct{}{}, err
 }
 

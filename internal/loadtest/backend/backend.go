@@ -15,6 +15,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 const (
@@ -75,7 +76,7 @@ func (b *Backend) PostCues(ctx context.Context, show string, endTimes scenario.E
 	}
 	for dueTime := b.StartTime; ; {
 		dueTime = dueTime.Add(scenario.FromSeconds(b.CueIntervalS * random.ExpFloat64()))
-		if dueTime.After(b.EndTime) || time.Now().After(b.EndTime) || !sleepUntil(ctx, dueTime) {
+		if dueTime.After(b.EndTime) || time.Now().After(b.EndTime) || !periodic.Sleep(ctx, time.Until(dueTime)) {
 			return calls
 		}
 		if endTimes.IsEnded(b.Clock.GetOffset(time.Now())) {
@@ -91,13 +92,13 @@ func (b *Backend) PostCues(ctx context.Context, show string, endTimes scenario.E
 func (b *Backend) RestartShow(ctx context.Context, show string, endTimes scenario.EndTimes, publisher Publisher) (calls []record.Call, err error) {
 	for _, offset := range endTimes {
 		endTime := b.Clock.ConvertToLocal(offset)
-		if !sleepUntil(ctx, endTime) {
+		if !periodic.Sleep(ctx, time.Until(endTime)) {
 			break
 		}
 		publisher.ExpectEnd()
 		calls = append(calls, b.repeatPost(ctx, slowAnswerTimeout, "/v1/shows/"+show+"/end", struct{}{}))
 		restartTime := time.Now().Add(max(tokenDelay, time.Until(endTime.Add(scenario.RestartDelay))))
-		if restartTime.After(b.EndTime) || !sleepUntil(ctx, restartTime) {
+		if restartTime.After(b.EndTime) || !periodic.Sleep(ctx, time.Until(restartTime)) {
 			break
 		}
 		if err := publisher.Restart(); err != nil {
@@ -134,7 +135,7 @@ func (b *Backend) runOpenLoop(
 ) (calls []record.Call) {
 	var tasks sync.WaitGroup
 	var mutex sync.Mutex
-	for index, dueTime := 0, b.StartTime.Add(scenario.FromSeconds(firstDelayS)); dueTime.Before(b.EndTime) && sleepUntil(ctx, dueTime); index++ {
+	for index, dueTime := 0, b.StartTime.Add(scenario.FromSeconds(firstDelayS)); dueTime.Before(b.EndTime) && periodic.Sleep(ctx, time.Until(dueTime)); index++ {
 		tasks.Go(func() {
 			call := makeCall(index)
 			mutex.Lock()

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/record"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 const (
@@ -59,7 +60,7 @@ func (b *Backend) repeatCall(ctx context.Context, timeout time.Duration, attempt
 			delay = min(max(delay, refused.retryAfter), record.RepeatTime-time.Since(startTime))
 		}
 		b.reportFailure(err)
-		sleepUntil(ctx, time.Now().Add(delay))
+		periodic.Sleep(ctx, delay)
 	}
 	call.Elapsed = record.ConvertToMillis(time.Since(startTime) + time.Millisecond - 1)
 	return call
@@ -94,13 +95,4 @@ func (b *Backend) sendRequest(ctx context.Context, method, url string, body []by
 		err = fmt.Errorf("%s %s: %w", method, url, &refusal{response.StatusCode, answer, time.Duration(seconds) * time.Second})
 	}
 	return response.StatusCode, answer, err
-}
-
-// sleepUntil returns false if ctx ends first.
-func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	select {
-	case <-time.After(time.Until(deadline)):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 // Receiver is a webhook endpoint that records each delivery.
@@ -57,7 +58,7 @@ func (r *Receiver) ServeHTTP(writer http.ResponseWriter, request *http.Request) 
 	r.deliveries = append(r.deliveries, delivery)
 	delay := r.delayMs.DrawMilliseconds(r.random)
 	r.mutex.Unlock()
-	sleepUntil(request.Context(), time.Now().Add(delay))
+	periodic.Sleep(request.Context(), delay)
 	writer.WriteHeader(http.StatusNoContent)
 }
 

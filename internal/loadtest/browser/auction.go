@@ -21,6 +21,7 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/node/localcluster"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 //go:embed auction.js
@@ -257,22 +258,14 @@ func (a *auction) startSDKViewer(ctx context.Context, linkName string) error {
 func (a *auction) postCues(ctx context.Context, startTime time.Time) error {
 	const lastCueTimeout = 3 * time.Second
 	for number := 1; number <= a.CueCount; number++ {
-		if err := sleepUntil(ctx, startTime.Add(time.Duration(number)*cueInterval)); err != nil {
-			return err
+		if !periodic.Sleep(ctx, time.Until(startTime.Add(time.Duration(number)*cueInterval))) {
+			return context.Cause(ctx)
 		}
 		cue := map[string]any{"id": fmt.Sprint("bid-", number), "data": number, "ttl_seconds": 5}
 		if _, err := a.Cluster.GetNode("gateway-1").CallAdmin(ctx, http.MethodPost, "/v1/shows/"+Show+"/cues", cue); err != nil {
 			return err
 		}
 	}
-	return sleepUntil(ctx, time.Now().Add(lastCueTimeout))
-}
-
-func sleepUntil(ctx context.Context, deadline time.Time) error {
-	select {
-	case <-time.After(time.Until(deadline)):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
+	periodic.Sleep(ctx, lastCueTimeout)
+	return context.Cause(ctx)
 }

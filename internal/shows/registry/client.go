@@ -87,14 +87,7 @@ func (c *Client) Run(ctx context.Context) {
 		if ctx.Err() == nil {
 			c.options.Logger.Info("lost the registry's leader", "error", err)
 		}
-		sleep(ctx, rand.N(minRedialDelay))
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
+		periodic.Sleep(ctx, rand.N(minRedialDelay))
 	}
 }
 
@@ -134,7 +127,7 @@ func (c *Client) connect(ctx context.Context) *voterStream {
 				timer := time.AfterFunc(redialInterval, endAttempt)
 				go tryVoter(address, func() { timer.Stop() }, endAttempt)
 				<-attempt.Done()
-				sleep(search, delay/2+rand.N(delay/2))
+				periodic.Sleep(search, delay/2+rand.N(delay/2))
 			}
 		}()
 	}

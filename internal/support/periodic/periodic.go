@@ -30,3 +30,12 @@ func Run(ctx context.Context, interval time.Duration, task func()) {
 		}
 	}
 }
+
+// Sleep returns after duration, or when ctx ends. It reports whether ctx is still running, and aligns nothing.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err() == nil
+}
