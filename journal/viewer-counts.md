@@ -57,8 +57,14 @@ The rule stays: a lost relay counts as dead, unless a gateway or a store is sile
 
 The first version judged a store only after its first attempt had a result. A first query then called a count complete while the store was still silent.
 
+## A count of 0
+
+Relays report at different moments. When all viewers of a show moved to a relay that had just been cut off, the old relay reported 0 while the new one's stream had not timed out,
+and the count was 0 and complete for 0.6 s. A collector now keeps a show's last sum for that timeout of 1 s before it reports 0. Delaying every decrease would instead count
+each moving viewer twice for a second.
+
 ## Results
 
 `BenchmarkGlobalList` has 20,000 shows on six relays, all in one process on three shared cores of a 2.8 GHz Xeon. Three runs took 42 to 44 ms a call, and
 0.066 to 0.068 CPU-seconds, which include the registry's leader and the test's own checks. The first call took 0.43 to 0.46 s.
-In a simulation, 2,500 shows with steady counts add under 10% to the bytes of none. Real processes with hundreds of relays were not measured.
+In a simulation, 2,500 shows with steady counts add under 10% to the bytes of none. [backend-reference.md](../docs/backend-reference.md#measurements) has the figures of real processes. Hundreds of relays were not measured.

@@ -60,6 +60,32 @@ func TestCountIsAtMostTwoSecondsOld(t *testing.T) {
 	})
 }
 
+func TestCountIsNeverZeroAndCompleteWhileItsViewersMove(t *testing.T) {
+	for name, cutOff := range map[string][]string{"connected": nil, "cut off": {"eu-relay-3"}} {
+		t.Run(name, func(t *testing.T) {
+			runInModes(t, []string{"following", "following collectors"}, func(d *deployment) {
+				const pattern, zero = "GET /v1/shows/hats/audience", `{"viewer_count":0,"is_complete":true`
+				d.setCounts("eu-relay-2", map[string]int{"hats": 6})
+				time.Sleep(time.Second)
+				d.update(func() { d.cutOff = cutOff })
+				d.setCounts("eu-relay-2", nil)
+				time.Sleep(450 * time.Millisecond) // The new relay's report follows the previous relay's.
+				d.setCounts("eu-relay-3", map[string]int{"hats": 6})
+				for endTime := time.Now().Add(2 * time.Second); time.Now().Before(endTime); time.Sleep(10 * time.Millisecond) {
+					if body := d.requireResponse(pattern, "", http.StatusOK); strings.HasPrefix(body, zero) {
+						d.t.Fatalf("count = %.100s, expected 6 or an incomplete one", body)
+					}
+				}
+				d.update(func() { d.cutOff = nil })
+				time.Sleep(10 * time.Second)
+				d.setCounts("eu-relay-3", nil)
+				time.Sleep(1850 * time.Millisecond)
+				d.requireResponse(pattern, "", http.StatusOK, zero)
+			})
+		})
+	}
+}
+
 func TestCountsWorkWithoutAQuorum(t *testing.T) {
 	runWithViewers(t, func(d *deployment) {
 		d.voters.Kill(0)

@@ -12,6 +12,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/shows/state"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 const (
@@ -62,8 +63,10 @@ type Collector struct {
 	roster  *roster
 	sources map[sourceID]*source
 	// totals are the sums over this region's sources, and subscribers hold the changes that each has yet to get.
-	totals           map[string]int
-	subscribers      map[*rpc.Stream]map[string]int
+	totals      map[string]int
+	subscribers map[*rpc.Stream]map[string]int
+	// zeroTimers has the shows whose sum is 0, and whose entry in totals is the previous sum until that timer fires.
+	zeroTimers       map[string]*time.Timer
 	summary          summary
 	isSummaryCurrent bool
 	// changed is closed and replaced when a source or the roster gets its first answer.
@@ -89,7 +92,7 @@ type source struct {
 func NewCollector(ctx context.Context, options Options) *Collector {
 	return &Collector{
 		options: options, ctx: ctx, sources: map[sourceID]*source{}, totals: map[string]int{},
-		subscribers: map[*rpc.Stream]map[string]int{}, changed: make(chan struct{}),
+		subscribers: map[*rpc.Stream]map[string]int{}, zeroTimers: map[string]*time.Timer{}, changed: make(chan struct{}),
 	}
 }
 
@@ -152,7 +155,7 @@ func (c *Collector) finishStart(deadline *time.Time) {
 
 // followRoster updates the sources until the demand ends, or another roster replaces r.
 func (c *Collector) followRoster(r *roster, needsRegistry bool) {
-	for isCurrent := true; isCurrent; sleep(c.ctx, rosterInterval) {
+	for isCurrent := true; isCurrent; periodic.Sleep(c.ctx, rosterInterval) {
 		registered, err := []state.Node(nil), errNoAnswer
 		if needsRegistry {
 			ctx, cancel := context.WithTimeout(c.ctx, rosterInterval)
@@ -233,7 +236,7 @@ func (c *Collector) replaceSources(timeouts map[sourceID]time.Duration) {
 }
 
 func (c *Collector) followSource(ctx context.Context, id sourceID, s *source) {
-	for ; ctx.Err() == nil; sleep(ctx, redialDelay) {
+	for ; ctx.Err() == nil; periodic.Sleep(ctx, redialDelay) {
 		err := c.receiveUpdates(ctx, id, s)
 		c.mutex.Lock()
 		c.clearSource(id, s, err)
@@ -281,22 +284,47 @@ func (c *Collector) receiveUpdates(ctx context.Context, id sourceID, s *source) 
 
 // clearSource requires mutex.
 func (c *Collector) clearSource(id sourceID, s *source, err error) {
+	s.err, s.missing, s.nodes, c.isSummaryCurrent = err, nil, nil, false
 	for show := range s.counts {
 		c.setCount(id, s, show, 0)
 	}
-	s.err, s.missing, s.nodes, c.isSummaryCurrent = err, nil, nil, false
 	c.finishStart(&s.startDeadline)
 }
 
 // setCount requires mutex.
 func (c *Collector) setCount(id sourceID, s *source, show string, count int) {
-	sum := c.totals[show] + count - s.counts[show]
-	storeCount(s.counts, show, count)
-	if id.region == "" {
-		storeCount(c.totals, show, sum)
-		for _, changes := range c.subscribers {
-			changes[show] = sum
+	change := count - s.counts[show]
+	if storeCount(s.counts, show, count); id.region != "" || change == 0 {
+		return
+	}
+	sum := c.totals[show] + change
+	if timer := c.zeroTimers[show]; timer != nil {
+		timer.Stop()
+		delete(c.zeroTimers, show)
+		sum = change
+	}
+	if sum > 0 || s.err != nil {
+		c.setTotal(show, sum)
+		return
+	}
+	// The viewers may have moved. Within silenceTimeout, their new relay has reported them or is listed as missing.
+	var timer *time.Timer
+	timer = time.AfterFunc(silenceTimeout, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.zeroTimers[show] == timer {
+			delete(c.zeroTimers, show)
+			c.setTotal(show, 0)
 		}
+	})
+	c.zeroTimers[show] = timer
+}
+
+// setTotal requires mutex.
+func (c *Collector) setTotal(show string, total int) {
+	storeCount(c.totals, show, total)
+	for _, changes := range c.subscribers {
+		changes[show] = total
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 const (
@@ -62,14 +63,7 @@ func pushUpdates(ctx context.Context, stream *rpc.Stream, makeUpdate func() upda
 		if stream.Send(message) != nil {
 			return
 		}
-		sleep(ctx, pushInterval)
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
+		periodic.Sleep(ctx, pushInterval)
 	}
 }
 
