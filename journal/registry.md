@@ -48,6 +48,27 @@ get 409, which promises that nothing was changed. A hash of 48 bits would refuse
 A lookup misses the cache once per table, which was 32% of the benchmark's time. With a prefetch of all slots first, a cue took
 12.6 µs instead of 17.1 µs. Those are single runs of different lengths on a busy machine.
 
+### A machine that is cut off
+
+In 0.3.1, the gateway of a machine that was cut off repeated `show.live` with a higher sequence, so the backend kept a show that played on. The registry
+first ended it after a minute. Only the backend hears both sides, so no rule of the registry can tell that machine from a dead one.
+
+| Option | Outcome |
+|---|---|
+| The gateway that is cut off sends events by itself | A second authority, and the races that the registry has removed. |
+| 10 minutes for every expired session | Every crash of a relay whose publisher stays away ends 9 minutes late, and gains nothing over 0.3.1 where no gateway is cut off. |
+| 10 minutes if any gateway of the region was lost within 10 s | Built. `TestPausedNodeDoesNotReviveAShow` failed: a paused gateway on another machine delayed a crashed relay's end. |
+| **10 minutes while a gateway of the relay's zone, or without zones of its machine, is lost** | Chosen. |
+
+The backend then has `show.host_reconnecting`, where 0.3.1 had `show.live`, and `/audience` says `unknown`. The price is that of a region: if the machine is dead and the publisher
+never returns, the end takes 10 minutes instead of 70 s. A false end closes a sale, and a late one does not. A partition that is longer than 10 minutes, or
+whose gateways are all outside the relay's zone or machine, still ends a show that 0.3.1 kept.
+
+### A standby that is lost with the source
+
+Their sessions expire up to a heartbeat apart, and the standby's last report still said that it was sending, so it went live in between. Before an expiry, the leader now
+marks the other connections of that session's shows as interrupted if their relays are silent too. That reuses the command that suspects a source, and delays no expiry.
+
 ## Measurements
 
 On 3 shared cores of a 2.8 GHz Xeon, with the machine's load near 40 on 32 cores.

@@ -24,7 +24,8 @@ func (n *node) openRegistry() {
 	}
 	if n.role != config.RoleStore {
 		options.Node = state.Node{
-			Name: n.config.Node.Name, Region: n.config.Node.Region, Role: string(n.role), Address: n.config.RPC.Advertise.String(),
+			Name: n.config.Node.Name, Region: n.config.Node.Region, Zone: n.config.Node.Zone, Role: string(n.role),
+			Address: n.config.RPC.Advertise.String(),
 		}
 	}
 	n.registry = registry.NewClient(options)

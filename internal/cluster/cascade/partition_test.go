@@ -13,7 +13,7 @@ import (
 const (
 	// lossTimeout covers an election, the expiry of a session and the delivery of its event.
 	lossTimeout = 10 * time.Second
-	// unreachableTimeout is how long the show of a silent region stays host_reconnecting.
+	// unreachableTimeout is how long the show of a silent region or machine stays host_reconnecting.
 	unreachableTimeout = 10 * time.Minute
 )
 
@@ -98,13 +98,10 @@ func (p *partition) stopInnerSide(inner *encoder) (restart func()) {
 }
 
 func (p *partition) computeEndTime() time.Time {
-	if p.kind.endReason == state.ReasonRegionUnreachable {
-		return p.lossTime.Add(unreachableTimeout)
+	if endTime := p.exitTime.Add(time.Minute); endTime.After(p.lossTime.Add(unreachableTimeout)) {
+		return endTime
 	}
-	if p.exitTime.After(p.lossTime) {
-		return p.exitTime.Add(time.Minute)
-	}
-	return p.lossTime.Add(time.Minute)
+	return p.lossTime.Add(unreachableTimeout)
 }
 
 // watchBackend requires the state of a show without a publisher on the outer side, once a second for duration. A session
@@ -170,8 +167,8 @@ func TestBackendFollowsTheMajorityAndEachSideKeepsItsMedia(t *testing.T) {
 	})
 }
 
-func TestPartitionOfARegionSendsNoEndOfALiveShow(t *testing.T) {
-	runSplits(t, regionSplits, func(p *partition) {
+func TestPartitionSendsNoEndOfALiveShow(t *testing.T) {
+	runSplits(t, allSplits, func(p *partition) {
 		p.startViewers()
 		p.cutLinks()
 		p.requireNoAbsence(endTimeout+time.Second, isAny)
@@ -255,7 +252,7 @@ func TestRestartedGatewaysChangeNoStateDuringAPartition(t *testing.T) {
 			p.watchBackend(endTimeout)
 			p.stopProcesses(matchBoth(isGateway, matchNot(p.kind.isInner)))()
 		}
-		p.watchBackend(endTimeout)
+		p.watchBackend(time.Until(p.computeEndTime()) + endTimeout)
 		p.requireEvents(stateLive, stateReconnecting, stateEnded)
 		p.requireRecovery(lossTimeout, p.first)
 	})
@@ -362,11 +359,7 @@ func TestShowEndsOnceItsPublishersOnBothSidesHaveStopped(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		p.first.crash()
 		time.Sleep(65 * time.Second)
-		if p.regionCount == 1 {
-			p.requireEnd(state.ReasonHostAbsent)
-		} else {
-			p.requireBackend("while a region is unreachable", stateReconnecting)
-		}
+		p.requireBackend("while the other side is unreachable", stateReconnecting)
 		p.healNetwork()
 		time.Sleep(15 * time.Second)
 		p.requireStateFor(30*time.Second, "after the partition", stateEnded, nil)

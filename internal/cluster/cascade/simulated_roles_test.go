@@ -157,7 +157,7 @@ func (d *deployment) endShow() { d.endShowAt(isAny, time.Now().Unix()) }
 func (p *process) fetchAudienceState() control.ShowState {
 	ctx, cancel := context.WithTimeout(p.ctx, adminTimeout)
 	defer cancel()
-	if info, err := p.client.FetchShow(ctx, testShow); err == nil && !info.IsRegionUnreachable {
+	if info, err := p.client.FetchShow(ctx, testShow); err == nil && !info.IsOriginUnreachable {
 		return info.State
 	}
 	return control.ShowStateUnknown

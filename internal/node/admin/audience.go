@@ -36,7 +36,7 @@ type globalShowList struct {
 
 // formatState gives "unknown" unless the state is certain, because a backend must not end a sale for a silent region.
 func formatState(info state.ShowInfo, err error) string {
-	if err != nil || info.IsRegionUnreachable {
+	if err != nil || info.IsOriginUnreachable {
 		return control.ShowStateUnknown.String()
 	}
 	return info.State.String()

@@ -180,3 +180,44 @@ func TestVoterWithAnEmptyDiskAllowsNoSecondContent(t *testing.T) {
 		d.requireResponse(cuesPattern, `{"id": "sale", "data": 19}`, http.StatusNoContent)
 	})
 }
+
+// Release 909628e copied every cue to every gateway, store and peer, where a full log took 1.9 GiB.
+func TestOnlyVotersGetTheCuesOfAShowWithoutAnOrigin(t *testing.T) {
+	runWithDeployment(t, func(d *deployment) {
+		const cueCount, dataSize = 500, 500
+		measureTraffic := func(operation func()) (size int64) {
+			initialSize, endTime := d.sumVoterTraffic(), time.Now().Add(10*time.Second)
+			operation()
+			time.Sleep(time.Until(endTime))
+			return d.sumVoterTraffic() - initialSize
+		}
+		time.Sleep(5 * time.Second)
+		idleSize := measureTraffic(func() {})
+		postSize := measureTraffic(func() {
+			var posts sync.WaitGroup
+			for index := range cueCount {
+				posts.Go(func() {
+					body := fmt.Sprintf(`{"id": "a", "ttl_seconds": 600, "data": "%s"}`, strings.Repeat("x", dataSize))
+					d.requireResponse(fmt.Sprintf("POST /v1/shows/show-%d/cues", index), body, http.StatusNoContent)
+				})
+			}
+			posts.Wait()
+		})
+		// A cue's other fields and its reply add less than half to its data.
+		copyCount, followerCount := float64(postSize-idleSize)/(cueCount*dataSize), float64(len(d.voters.Addresses)-1)
+		if copyCount < followerCount || copyCount >= followerCount+1 {
+			d.t.Errorf("the voters have sent each cue %.1f times, expected once to each of %v followers", copyCount, followerCount)
+		}
+		d.nodes["eu-gateway-2"].kill()
+		if size := measureTraffic(func() { d.startNode("eu-gateway-2") }) - idleSize; size > cueCount*dataSize/10 {
+			d.t.Errorf("a gateway's start causes %d bytes, expected no copy of the cues", size)
+		}
+	})
+}
+
+func (d *deployment) sumVoterTraffic() (size int64) {
+	for index := range d.voters.Addresses {
+		size += d.voters.GetVoter(index).Node.SentByteCount.Load()
+	}
+	return size
+}

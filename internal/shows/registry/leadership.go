@@ -96,6 +96,12 @@ func (l *leadership) listDueCommands(registryTime time.Time) (commands []state.C
 	}
 	for id, session := range l.state.Sessions {
 		if session.Node.LossTime == 0 && isSilent(id, state.SessionTimeout) {
+			// A standby that was lost together with the source must not go live until its own session expires.
+			for _, successor := range l.state.ListSuccessors(id) {
+				if isSilent(successor.Session, suspicionTimeout) {
+					commands = append(commands, state.Command{Suspect: &successor})
+				}
+			}
 			commands = append(commands, state.Command{ExpireSession: id})
 		}
 	}

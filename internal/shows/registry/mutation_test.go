@@ -20,7 +20,7 @@ var mutations = []testtool.Mutation{
 	{"replaced token waits", "../state/publishers.go", "offerTime < waitEndTimes[p.Token]", "false"},
 	{"end covers later reports", "../state/publishers.go", ":= sh.End.Covers(report.Publisher),", ":= false,"},
 	{"end spares later offers", "../state/show.go", "end.Time = min(end.Time, s.Time)", "end.Time = s.Time"},
-	{"unreachable is not ended", "../state/show.go", "(!isReachable || returnTime > limit)", "isReachable && returnTime > limit"},
+	{"unreachable is not ended", "../state/reachability.go", "if !isReachable || returnTime > limit", "if isReachable && returnTime > limit"},
 	{"absence ends a show", "../state/state.go", "s.expireShow(sh)", ""},
 	{"replaced cue keeps its ID", "../state/cues.go", "\t\t\ts.rememberCue(sh, c)", ""},
 	{"lost origin confirms nothing", "../state/queries.go", "return 0, s.findLostRegion(sh, s.Time, 0)", `return 0, ""`},

@@ -116,6 +116,26 @@ func TestUnreachableRegionEndsItsShowsAfterTenMinutes(t *testing.T) {
 	})
 }
 
+func TestStandbyThatIsLostTogetherWithTheSourceDoesNotGoLive(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{0, 500 * time.Millisecond, 2 * time.Second} {
+		t.Run(offset.String(), func(t *testing.T) {
+			runDeployment(t, func(d *deployment) {
+				gateway, origin, standbyRelay := d.startGateway("x-gateway", nil), d.startNode("x-relay-1"), d.startNode("x-relay-2")
+				origin.publish(testShow, false)
+				time.Sleep(time.Second)
+				standbyRelay.publish(testShow, true)
+				time.Sleep(time.Second)
+				d.isolate("x-relay-1")
+				time.Sleep(offset)
+				d.isolate("x-relay")
+				time.Sleep(10 * time.Second)
+				d.expectEvents(gateway, "live", "host_reconnecting")
+			})
+		})
+	}
+}
+
 func TestOutageOfTheMajorityEndsNoShowWhosePublisherHasReturned(t *testing.T) {
 	runDeployment(t, func(d *deployment) {
 		gateway, origin := d.startGateway("a-gateway", nil), d.startNode("y-relay")

@@ -47,7 +47,7 @@ type Reports struct {
 	Reports []succession.Report `cbor:"4,keyasint,omitzero"`
 }
 
-// Suspicion says that a source's media and its relay's heartbeats have both stopped.
+// Suspicion says that a session's connections to a show count as interrupted, because its heartbeats have stopped.
 type Suspicion struct {
 	Show    string    `cbor:"1,keyasint"`
 	Session SessionID `cbor:"2,keyasint"`

@@ -28,6 +28,8 @@ type publisher struct {
 	IsWaiting bool `cbor:"3,keyasint,omitzero"`
 	// LostRegion is set if the publisher's connection has expired with its session, so that it may still be on air there.
 	LostRegion string `cbor:"4,keyasint,omitzero"`
+	// LostDomain is the failure domain of that session.
+	LostDomain string `cbor:"5,keyasint,omitzero"`
 }
 
 type connection struct {
@@ -56,7 +58,7 @@ func (s *State) applyReport(sh *show, session SessionID, report succession.Repor
 	report.Show, report.End = "", succession.End{}
 	for index, p := range sh.Publishers { // An encoder without the parameter reconnect returns with its token.
 		if p.ID == report.Publisher.ID || p.ID < report.Publisher.ID && p.Token == report.Publisher.Token {
-			sh.Publishers[index].LostRegion = ""
+			sh.Publishers[index].LostRegion, sh.Publishers[index].LostDomain = "", ""
 		}
 	}
 	isEnded, isNew := sh.End.Covers(report.Publisher), sh.findPublisher(report.Publisher.ID) == nil

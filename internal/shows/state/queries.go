@@ -18,8 +18,8 @@ type ShowInfo struct {
 	// Subject and Region are those of the latest publisher that was on air.
 	Subject string `cbor:"4,keyasint,omitzero"`
 	Region  string `cbor:"5,keyasint,omitzero"`
-	// IsRegionUnreachable means that the show is host_reconnecting, but may be on air in Region.
-	IsRegionUnreachable bool `cbor:"6,keyasint,omitzero"`
+	// IsOriginUnreachable means that the show is host_reconnecting, but may be on air in Region.
+	IsOriginUnreachable bool `cbor:"6,keyasint,omitzero"`
 	// LatestCueTime is the PostTime of the latest cue that is held, or 0.
 	LatestCueTime int64 `cbor:"7,keyasint,omitzero"`
 }
@@ -34,7 +34,7 @@ func (s *State) describeShow(name string, sh *show) ShowInfo {
 	}
 	info.Settings = sh.Patch.Values.Apply(info.Settings)
 	if region := s.findLostRegion(sh, s.Time, s.Time); region != "" && sh.State == control.ShowStateHostReconnecting {
-		info.Region, info.IsRegionUnreachable = region, true
+		info.Region, info.IsOriginUnreachable = region, true
 	}
 	if len(sh.Cues) > 0 {
 		info.LatestCueTime = sh.Cues[len(sh.Cues)-1].PostTime

@@ -21,6 +21,7 @@ type SessionID uint64
 type Node struct {
 	Name   string `json:"name"`
 	Region string `json:"region"`
+	Zone   string `json:"zone,omitempty"`
 	// Role is a value of config.Role.
 	Role string `json:"role"`
 	// Address is that of the node's RPC server.
@@ -55,9 +56,7 @@ func (s *State) applyReports(batch *Reports) {
 			return lost.LossTime != 0 &&
 				(lost.Name == session.Node.Name && lost.Region == session.Node.Region || s.Time-lost.LossTime >= lostNodeRetention)
 		})
-		if _, isReachable := s.RegionTimes[session.Node.Region]; !isReachable {
-			s.RegionTimes[session.Node.Region] = s.Time
-		}
+		s.recordContact(session.Node)
 	}
 	s.Sessions[id] = session
 	// A show is decided after all of its reports, so that their order does not count.
@@ -125,13 +124,14 @@ func (s *State) closeSession(id SessionID, hasExpired bool) {
 	if hasExpired {
 		if session.Node.LossTime, exitTime = s.Time, s.Time-SessionTimeout.Microseconds(); !hasRestarted {
 			s.Sessions[id] = session
+			s.recordLoss(session.Node, exitTime)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.sessionShows[id])) {
 		s.updateConnections(name, id, func(sh *show) {
 			sh.removeConnections(exitTime, func(c *connection) bool {
 				if p := sh.findPublisher(c.Publisher.ID); hasExpired && c.Session == id && c.CloseReason == 0 && p != nil {
-					p.LostRegion = session.Node.Region
+					p.LostRegion, p.LostDomain = session.Node.Region, session.Node.getFailureDomain()
 				}
 				return c.Session == id
 			})
@@ -151,11 +151,25 @@ func (s *State) ListSuspicions() (suspicions []Suspicion) {
 	return suspicions
 }
 
-func (s *State) suspectSource(suspicion *Suspicion) {
+// ListSuccessors returns the other sessions' connections that could become the source at the expiry of session id, in no order.
+func (s *State) ListSuccessors(id SessionID) (successors []Suspicion) {
+	for name := range s.sessionShows[id] {
+		sh := s.findShow(name)
+		for _, c := range sh.Connections {
+			if c.Session != id && c.Connection != sh.Source && c.Status < succession.StatusInterrupted {
+				successors = append(successors, Suspicion{name, c.Session, s.Sessions[c.Session].Number})
+			}
+		}
+	}
+	return successors
+}
+
+func (s *State) suspectConnections(suspicion *Suspicion) {
 	s.updateConnections(suspicion.Show, suspicion.Session, func(sh *show) {
-		source := sh.findConnection(sh.Source)
-		if source != nil && source.Session == suspicion.Session && s.Sessions[source.Session].Number == suspicion.Number {
-			source.Status = max(source.Status, succession.StatusInterrupted)
+		for index, c := range sh.Connections {
+			if c.Session == suspicion.Session && s.Sessions[c.Session].Number == suspicion.Number {
+				sh.Connections[index].Status = max(c.Status, succession.StatusInterrupted)
+			}
 		}
 	})
 }

@@ -12,10 +12,6 @@ import (
 const (
 	// absenceTimeout is twice the 30 s that ffmpeg needs to notice a lost origin.
 	absenceTimeout = minute
-	// unreachableTimeout replaces absenceTimeout while a publisher may be on air in a region without any session.
-	unreachableTimeout = 10 * minute
-	// regionReturnTime is how long the relays of a region may need to report after the first of its nodes.
-	regionReturnTime = 10 * second
 	// showRetention is how long publishers, an end and the state ended are remembered.
 	showRetention = hour
 )
@@ -136,18 +132,6 @@ func (s *State) endShow(sh *show, end succession.End) {
 	s.decide(sh)
 }
 
-// findLostRegion returns the region of a publisher whose session has expired within unreachableTimeout before now, or
-// "". It ignores a region that has been reachable since before limit.
-func (s *State) findLostRegion(sh *show, now, limit int64) string {
-	for _, p := range slices.Backward(sh.Publishers) {
-		returnTime, isReachable := s.RegionTimes[p.LostRegion]
-		if p.LostRegion != "" && now < p.ExitTime+unreachableTimeout && (!isReachable || returnTime > limit) {
-			return p.LostRegion
-		}
-	}
-	return ""
-}
-
 // findDeadline returns the next time at which expireShow or removeCues has work, or never.
 func (s *State) findDeadline(sh *show) int64 {
 	next := int64(never)
@@ -172,11 +156,11 @@ func (s *State) expireShow(sh *show) {
 	switch {
 	case sh.Source != 0 || s.Time < sh.ExitTime+absenceTimeout:
 	case sh.State == control.ShowStateHostReconnecting:
-		reason := ReasonHostAbsent
-		if s.findLostRegion(sh, sh.ExitTime+absenceTimeout, s.Time) != "" {
+		reason, lostRegion := ReasonHostAbsent, s.findLostRegion(sh, sh.ExitTime+absenceTimeout, s.Time)
+		if _, isReachable := s.RegionTimes[lostRegion]; lostRegion != "" && !isReachable {
 			reason = ReasonRegionUnreachable
 		}
-		if s.findLostRegion(sh, s.Time, s.Time-regionReturnTime) == "" {
+		if s.findLostRegion(sh, s.Time, s.Time-maxReturnSpread) == "" {
 			s.setState(sh, control.ShowStateEnded, reason)
 		}
 	case s.Time >= max(sh.ExitTime+absenceTimeout, sh.End.Time)+showRetention:

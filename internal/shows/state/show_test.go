@@ -58,11 +58,52 @@ func TestLostRelayEndsItsShowAfterAMinuteUnlessItsRegionIsSilent(t *testing.T) {
 		r.advance(5 * second)
 		r.apply(Command{ExpireSession: id})
 		r.advance(expected.timeout - 6*second)
-		if r.expectEvents("live", "host_reconnecting"); r.GetShowInfo(testShow).IsRegionUnreachable != (id == 3) {
+		if r.expectEvents("live", "host_reconnecting"); r.GetShowInfo(testShow).IsOriginUnreachable != (id == 3) {
 			t.Fatalf("session %d: info = %+v", id, r.GetShowInfo(testShow))
 		}
 		r.advance(second)
 		r.expectEvents(expected.event)
+	}
+}
+
+func TestRelayThatIsLostTogetherWithAGatewayIsUnreachable(t *testing.T) {
+	machine, zone := Node{Region: "eu", Address: "10.0.0.1:1"}, Node{Region: "eu", Zone: "a", Address: "10.0.0.1:1"}
+	for name, test := range map[string]struct {
+		relay, gateway Node
+		// lead is the time from the gateway's loss to the relay's, and returnDelay that from the relay's loss to the gateway's return.
+		lead, returnDelay, expectedTimeout int64
+	}{
+		"machine":               {machine, Node{Region: "eu", Address: "10.0.0.1:2"}, 2 * second, hour, unreachableTimeout},
+		"zone":                  {zone, Node{Region: "eu", Zone: "a", Address: "10.0.0.2:1"}, 0, hour, unreachableTimeout},
+		"gateway that returns":  {machine, machine, 0, 3 * minute, 3*minute + SessionTimeout.Microseconds() + maxReturnSpread},
+		"reboot":                {machine, machine, 0, 30 * second, absenceTimeout},
+		"earlier gateway crash": {zone, zone, unreachableTimeout, hour, absenceTimeout},
+		"other machine":         {machine, Node{Region: "eu", Address: "10.0.0.2:1"}, 0, hour, absenceTimeout},
+		"other zone":            {zone, Node{Region: "eu", Zone: "b", Address: "10.0.0.1:1"}, 0, hour, absenceTimeout},
+		"other region":          {machine, Node{Region: "us", Address: "10.0.0.1:1"}, 0, hour, absenceTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, gateway := newTestRegistry(t), &test.gateway
+			test.relay.Name, gateway.Name, gateway.Role = "relay", "gateway", gatewayRole
+			r.reportNumber++
+			r.apply(Command{Reports: &Reports{Session: 1, Number: r.reportNumber, Node: &test.relay}})
+			r.apply(Command{Reports: &Reports{Session: 4, Number: 1, Node: gateway}})
+			r.publish(1, 1)
+			r.apply(Command{ExpireSession: 4})
+			r.advance(test.lead)
+			r.apply(Command{ExpireSession: 1})
+			r.expectEvents("live", "host_reconnecting")
+			for elapsed := second; elapsed < test.expectedTimeout-SessionTimeout.Microseconds(); elapsed += second {
+				if r.advance(second); elapsed == test.returnDelay {
+					r.apply(Command{Reports: &Reports{Session: 5, Number: 1, Node: gateway}})
+				}
+			}
+			if r.expectEvents(); r.GetShowInfo(testShow).IsOriginUnreachable != (test.expectedTimeout == unreachableTimeout) {
+				t.Errorf("info before the end = %+v", r.GetShowInfo(testShow))
+			}
+			r.advance(second)
+			r.expectEvents("ended host_absent")
+		})
 	}
 }
 
@@ -72,7 +113,7 @@ func TestRegionThatReturnsHasTimeToReport(t *testing.T) {
 	r.apply(Command{ExpireSession: 3})
 	r.advance(5 * minute)
 	r.apply(Command{Reports: &Reports{Session: 4, Number: 1, Node: &Node{Name: "gateway", Region: "us"}}})
-	r.advance(regionReturnTime - second)
+	r.advance(maxReturnSpread - second)
 	r.expectEvents("live", "host_reconnecting")
 	r.advance(2 * second)
 	r.expectEvents("ended host_absent")

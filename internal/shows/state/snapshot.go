@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"math/bits"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -27,7 +28,7 @@ var snapshotEncoding, _ = cbor.CoreDetEncOptions().EncMode()
 func (s *State) Snapshot() func(io.Writer) error {
 	s.epoch++
 	showTree, outbox, tables, copied := s.shows.Copy(), s.outbox.Copy(), s.usedIDs.clone(), s.header
-	copied.Sessions, copied.RegionTimes = maps.Clone(s.Sessions), maps.Clone(s.RegionTimes)
+	copied.Sessions, copied.RegionTimes, copied.GatewayOutages = maps.Clone(s.Sessions), maps.Clone(s.RegionTimes), slices.Clone(s.GatewayOutages)
 	return func(output io.Writer) error {
 		writer := bufio.NewWriterSize(output, 1<<16)
 		err, encoder := writer.WriteByte(Version), snapshotEncoding.NewEncoder(writer)

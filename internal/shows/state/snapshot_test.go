@@ -49,7 +49,7 @@ func makeRandomLog(t testing.TB, seed uint64, count int) (entries []logEntry) {
 		}
 		batch := Reports{Session: SessionID(1 + report.Connection%3), Number: 1 + number, Reports: []succession.Report{report}}
 		if pick(4) == 0 {
-			batch.Node = &Node{Name: fmt.Sprint(batch.Session), Region: sessionRegions[batch.Session], Role: "relay", Address: "10.0.0.1:7831"}
+			batch.Node = &Node{Name: fmt.Sprint(batch.Session), Region: sessionRegions[batch.Session], Role: []string{"relay", gatewayRole}[batch.Session%2], Address: "10.0.0.1:7831"}
 		}
 		commands := []Command{
 			{Show: show, PostCue: &added}, {Show: show, DeleteCue: "a"}, {Show: show, End: &end},

@@ -53,6 +53,8 @@ type header struct {
 	RegionTimes       map[string]int64 `cbor:"3,keyasint"`
 	LastSerial        Serial           `cbor:"4,keyasint"`
 	DroppedEventCount uint64           `cbor:"5,keyasint"`
+	// GatewayOutages has at least those that began within twice unreachableTimeout.
+	GatewayOutages []gatewayOutage `cbor:"6,keyasint,omitempty"`
 }
 
 type deadline struct {
@@ -93,7 +95,7 @@ func (s *State) Apply(now int64, command *Command) Effects {
 	case command.ExpireSession != 0:
 		s.closeSession(command.ExpireSession, true)
 	case command.Suspect != nil:
-		s.suspectSource(command.Suspect)
+		s.suspectConnections(command.Suspect)
 	case command.AdvanceTime:
 		s.advanceTime()
 	case command.PostEvent != nil:
