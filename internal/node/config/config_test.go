@@ -59,7 +59,7 @@ func TestEnvironmentOverridesFile(t *testing.T) {
 	config, err := loadText(t, t.TempDir(), minimalFile, RoleRelay,
 		"LIVERELAY_NODE_NAME=007", "LIVERELAY_RELAY_GSO=false", "LIVERELAY_RELAY_DRAIN_TIMEOUT=1m", "LIVERELAY_RELAY_CAPACITY=12",
 		"LIVERELAY_GOSSIP_SEEDS=a:1, b:2", "LIVERELAY_RELAY_ADVERTISE=::1", "LIVERELAY_REGIONS=[{name: eu}, {name: us, peers: ['c:3']}]",
-		"LIVERELAY_SHOWS_VOTERS=[{region: eu, index: 0, address: 'a:1'}, {region: eu, index: 1, address: 'b:1'}, {region: us, address: 'c:1'}]",
+		"LIVERELAY_SHOWS_VOTERS=[{region: eu, index: 0, address: 'a:1'}, {region: eu, index: 1, address: 'b:1'}, {region: us, index: 0, address: 'c:1'}]",
 		"LIVERELAY_CONFIG=other.yaml", "LIVERELAY_RELAY_SERVICE_HOST=127.0.0.1", "LIVERELAY_GATEWAY_PORT=tcp://127.0.0.1:443", "NODE_NAME=other")
 	checkEqual(t, err, nil)
 	checkEqual(t, []any{config.Node.Name, config.Relay.GSO, config.Relay.DrainTimeout, config.Relay.Capacity}, []any{"007", false, time.Minute, 12})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -24,6 +25,15 @@ type Voter struct {
 	Address string `yaml:"address"`
 	// Zone is empty, or its node.zone. In this node's region it defaults to that of store.zones.
 	Zone string `yaml:"zone,omitempty"`
+}
+
+const missingVoterIndex = math.MinInt
+
+// UnmarshalYAML marks a missing index, which would otherwise name the store 0.
+func (v *Voter) UnmarshalYAML(decode func(any) error) error {
+	type fields Voter
+	v.Index = missingVoterIndex
+	return decode((*fields)(v))
 }
 
 // GetName returns the voter's identity, such as eu/0.
@@ -113,7 +123,9 @@ func (c *Config) validateVoters(v *validator) {
 	for index, voter := range voters {
 		err := auth.ValidateRegionName(voter.Region)
 		v.require(err == nil, "shows.voters[%d].region: %w", index, err)
-		v.require(voter.Index >= 0 && voter.Index < StoreReplicaCount, "shows.voters[%d].index is %d, expected 0, 1 or 2", index, voter.Index)
+		v.require(voter.Index != missingVoterIndex, "shows.voters[%d].index is required: the store.index of that store", index)
+		v.require(voter.Index == missingVoterIndex || voter.Index >= 0 && voter.Index < StoreReplicaCount,
+			"shows.voters[%d].index is %d, expected 0, 1 or 2", index, voter.Index)
 		v.require(!slices.Contains(names, voter.GetName()), "shows.voters lists the store %s more than once", voter.GetName())
 		addresses, names = append(addresses, voter.Address), append(names, voter.GetName())
 		if c.isWitnessSite(voter.Region) {

@@ -44,3 +44,18 @@ func TestVotersAreValidatedAndDescribed(t *testing.T) {
 func TestOrderOfVotersInTheFileDoesNotMatter(t *testing.T) {
 	checkEqual(t, makeVoterConfig("ab", "bab").ListVoterNames(), []string{"a/0", "b/0", "b/1"})
 }
+
+func TestVoterNeedsAnIndex(t *testing.T) {
+	for fields, expected := range map[string]string{
+		"":           "shows.voters[0].index is required",
+		"index: ,":   "shows.voters[0].index is required",
+		"indx: 1,":   `unknown field "indx"`,
+		"index: 1x,": "1x",
+		"index: -1,": "shows.voters[0].index is -1",
+	} {
+		_, err := loadText(t, t.TempDir(), "shows:\n  voters:\n    - {region: eu, "+fields+" address: 'a:1'}\n", RoleStore)
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("fields %q: error = %v, expected %q", fields, err, expected)
+		}
+	}
+}
