@@ -39,7 +39,10 @@ On three shared cores of a 2.8 GHz Xeon, with 3,000,000 ends over 30 days. One r
 | Three stores, a new relay and a new gateway until all are ready | 15 s |
 | A ban and an end | 0.2 s together, as with an empty list |
 
-The heap meets the goal. Resident memory misses it by a tenth, because the garbage collector lets the heap double.
+The heap met the goal, but resident memory missed it by a tenth, because the garbage collector lets the heap double. The records have no pointers, so a collection
+does not scan them, and they need no headroom. Relays and gateways now lower `GOGC` by the archive's share of the heap. In `TestEndsBenchmark`, a relay then has 128 to 130 MB
+after a minute, against 52 MB without ends. The peaks remain: 248 MB in a first copy, and 167 MB in a restart. Memory outside the heap was the other option. It was not built, because
+a segment's bytes are shared with pages in transit, and nothing says when the last of them has gone.
 
 **A wrong guess:** a search of all days would take about 2 µs. It took 33 µs for a show that the CPU's cache did not have, and a relay checks each
 session twice a second. A table of the latest 16,384 results now precedes it, and a whole check of one of 1,000 shows takes 4.8 µs.

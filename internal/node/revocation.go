@@ -7,6 +7,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/replicated"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
 	"github.com/liverelay/liverelay/internal/node/config"
+	"github.com/liverelay/liverelay/internal/support/processors"
 )
 
 // makeLogOptions returns the options of the replicated log that is kept in a directory called name.
@@ -43,6 +44,7 @@ func (n *node) openRevocations() (err error) {
 		return err
 	}
 	n.revocations.RegisterHandlers(n.rpcMux)
+	processors.ExcludeFromHeapGoal(n.revocations.GetArchiveSize)
 	n.addGauge("liverelay_revocations", "Revocations that this node holds.",
 		func() float64 { return float64(n.revocations.GetKeyCount()) })
 	n.addGauge("liverelay_revocations_saved", "1 if this node keeps its revocations on disk.",

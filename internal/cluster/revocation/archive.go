@@ -142,6 +142,9 @@ func mergeRecords(first, second []byte) []byte {
 	return slices.Concat(merged, first, second) // The copy has no spare capacity.
 }
 
+// GetArchiveSize returns the memory of the archived ends, in bytes. They have no pointers.
+func (l *List) GetArchiveSize() int { return int(l.archive.recordCount.Load()) * recordSize }
+
 // findCurrentEntry is FindEntry, merged with the archived ends of key that have not expired.
 func (l *List) findCurrentEntry(key entryKey) (Entry, bool) {
 	entry, found := l.FindEntry(key)

@@ -3,6 +3,7 @@ package processors
 import (
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 )
 
 const (
@@ -15,6 +16,12 @@ const (
 	// minLiveHeapSize is the smallest size to which the runtime applies GOGC.
 	minLiveHeapSize = 4 << 20
 )
+
+var getStaticHeapSize atomic.Pointer[func() int]
+
+// ExcludeFromHeapGoal keeps GOGC from applying to getSize bytes of long-lived data without pointers. A collection does
+// not scan such data, so headroom for it would only double its memory. See journal/end-archive.md.
+func ExcludeFromHeapGoal(getSize func() int) { getStaticHeapSize.Store(&getSize) }
 
 // heapHeadroom raises the garbage collector's heap goal during a herd or a storm of joins. A small heap would otherwise
 // be collected many times a second, and each collection stops all shards until the kernel has run every preempted
@@ -51,7 +58,11 @@ func (h *heapHeadroom) setSampleCount(sampleCount int) {
 	h.remainingSampleCount = sampleCount
 	size := maxHeapHeadroom * uint64(sampleCount) / headroomSampleCount
 	liveSize := max(readRuntimeMetric("/gc/heap/live:bytes"), minLiveHeapSize)
-	percent := max(h.basePercent+int(100*size/liveSize), int(100*h.recentSize/liveSize))
+	dynamicSize := int(liveSize)
+	if getSize := getStaticHeapSize.Load(); getSize != nil {
+		dynamicSize = max(dynamicSize-(*getSize)(), minLiveHeapSize)
+	}
+	percent := max(h.basePercent*dynamicSize/int(liveSize)+int(100*size/liveSize), int(100*h.recentSize/liveSize))
 	// Each change stops the world, so a small one is left out.
 	change := max(percent-h.appliedPercent, h.appliedPercent-percent)
 	if change > percent/4 || change > 0 && percent == h.basePercent {

@@ -107,6 +107,20 @@ func TestHeadroomDoesNotGrowWithTheLiveHeap(t *testing.T) {
 	runtime.KeepAlive(liveData)
 }
 
+func TestStaticDataGetsNoHeadroom(t *testing.T) {
+	const staticSize = 64 << 20
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	defer getStaticHeapSize.Store(nil)
+	ExcludeFromHeapGoal(func() int { return staticSize })
+	staticData := make([]byte, staticSize)
+	runtime.GC()
+	newHeapHeadroom().decayByOneSample()
+	if heapGoal := readRuntimeMetric("/gc/heap/goal:bytes"); heapGoal > staticSize*5/4 {
+		t.Errorf("heap goal = %d, expected little more than %d", heapGoal, staticSize)
+	}
+	runtime.KeepAlive(staticData)
+}
+
 func TestHeapGoalFollowsTheAllocationRate(t *testing.T) {
 	const basePercent, sampleSize = 100, 64 << 20
 	defer debug.SetGCPercent(debug.SetGCPercent(basePercent))
