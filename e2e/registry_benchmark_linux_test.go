@@ -11,6 +11,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -66,6 +67,8 @@ type registryBenchmark struct {
 	phase atomic.Value
 	// starts maps a show to the function to call at its first decision.
 	starts sync.Map
+	// watchedShowCount shows have viewers.
+	watchedShowCount atomic.Int64
 
 	mutex sync.Mutex
 	// samples maps an operation, its phase and its result to durations in milliseconds.
@@ -134,7 +137,8 @@ func (b *registryBenchmark) loadKeyring(region string) *auth.Keyring {
 	return keyring
 }
 
-func startRegistryBenchmark(t *testing.T) *registryBenchmark {
+// startRegistryBenchmark calls configure for each node, after it has marked those that cues do not need as spare.
+func startRegistryBenchmark(t *testing.T, configure func(*localcluster.Node)) *registryBenchmark {
 	var regions []localcluster.Region
 	for _, name := range []string{"a", "b", "c", "d", "e", "backend", "origins"} {
 		regions = append(regions, localcluster.Region{Name: name, RelayCount: 1, GatewayCount: 1})
@@ -143,7 +147,7 @@ func startRegistryBenchmark(t *testing.T) *registryBenchmark {
 	b.gateway, b.httpClient = b.GetNode("backend-gateway-1"), &http.Client{Transport: &http.Transport{MaxConnsPerHost: backendConnectionCount, MaxIdleConnsPerHost: backendConnectionCount}}
 	for _, node := range b.Nodes {
 		node.IsSpare = node.Region == "origins" || node.Region != "backend" && node.Role != config.RoleStore
-		if node.Role == config.RoleStore && node.Config.FindVoterIndex() >= 0 {
+		if configure(node); node.Role == config.RoleStore && node.Config.FindVoterIndex() >= 0 {
 			b.voters = append(b.voters, node)
 		}
 	}
@@ -157,8 +161,9 @@ func startRegistryBenchmark(t *testing.T) *registryBenchmark {
 	}
 	requireNoError(t, b.Start(newContext(t)))
 	for index := range benchmarkOriginCount {
+		node := state.Node{Name: fmt.Sprint("origin-", index), Region: "origins", Role: string(config.RoleRelay), Address: b.serveCounts(index)}
 		origin := registry.NewClient(registry.ClientOptions{
-			Node:      state.Node{Name: fmt.Sprint("origin-", index), Region: "origins", Role: string(config.RoleRelay)},
+			Node:      node,
 			Voters:    b.GetNode("origins-relay-1").Config.ListVoterAddresses(),
 			RPCClient: rpc.NewClient(b.loadKeyring("origins").GetClientTLSConfig()), GetRegionTime: time.Now, Logger: slog.New(slog.DiscardHandler),
 		})
@@ -185,10 +190,10 @@ func (b *registryBenchmark) findLeader() (leader *localcluster.Node) {
 	return leader
 }
 
-// runRedemptions stops a store beside voter, so that each redemption waits for the voter's process and disk.
-func (b *registryBenchmark) runRedemptions(ctx context.Context, voter *localcluster.Node) {
-	options := quorum.ClientOptions{TLSConfig: b.loadKeyring(voter.Region).GetClientTLSConfig(), Logger: slog.New(slog.DiscardHandler)}
-	stores := b.ListNodes(config.RoleStore, voter.Region)
+// runRedemptions stops the last store of region, so that each redemption waits for the first, which may be a voter.
+func (b *registryBenchmark) runRedemptions(ctx context.Context, name, region string) {
+	options := quorum.ClientOptions{TLSConfig: b.loadKeyring(region).GetClientTLSConfig(), Logger: slog.New(slog.DiscardHandler)}
+	stores := b.ListNodes(config.RoleStore, region)
 	for index, replica := range stores {
 		options.Addresses[index] = replica.Config.Store.Listen.String()
 	}
@@ -196,7 +201,7 @@ func (b *registryBenchmark) runRedemptions(ctx context.Context, voter *localclus
 	client, expiry := quorum.NewClient(options), time.Now().Add(time.Hour).Truncate(time.Second)
 	go func() { _ = client.Run(b.t.Context()) }()
 	time.Sleep(time.Second)
-	b.runAtRate(ctx, "issue and redeem", redemptionRate, 1<<30, func(int) string {
+	b.runAtRate(ctx, "issue and "+name, redemptionRate, 1<<30, func(int) string {
 		var session ids.SessionID
 		_, _ = cryptorand.Read(session[:])
 		done := make(chan error, 1)
@@ -210,7 +215,7 @@ func (b *registryBenchmark) runRedemptions(ctx context.Context, voter *localclus
 			startTime := time.Now()
 			client.Redeem(request, func(err error) { done <- err })
 			err = <-done
-			b.addSample("redeem", b.phase.Load(), fmt.Sprint("error ", err), startTime)
+			b.addSample(name, b.phase.Load(), fmt.Sprint("error ", err), startTime)
 		}
 		return fmt.Sprint("error ", err)
 	})
@@ -221,14 +226,21 @@ func TestRegistryBenchmark(t *testing.T) {
 	if *benchmarkDuration == 0 {
 		t.Skip("needs -registry-benchmark")
 	}
-	b := startRegistryBenchmark(t)
+	// This process allocates for each post and emulated packet, and its collections would count as the stores' latency.
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(8 << 30))
+	b := startRegistryBenchmark(t, func(*localcluster.Node) {})
 	b.phase.Store("0 setup")
 	leader := b.findLeader()
 	b.runAtRate(t.Context(), "start", burstRate, auctionCount, b.startShow)
 	ctx, stopRedemptions := context.WithCancel(t.Context())
 	var redemptions, load sync.WaitGroup
 	b.phase.Store("1 idle")
-	redemptions.Go(func() { b.runRedemptions(ctx, b.voters[(slices.Index(b.voters, leader)+1)%len(b.voters)]) })
+	follower := b.voters[(slices.Index(b.voters, leader)+1)%len(b.voters)]
+	redemptions.Go(func() { b.runRedemptions(ctx, "redeem at a follower", follower.Region) })
+	redemptions.Go(func() { b.runRedemptions(ctx, "redeem at the leader", leader.Region) })
+	// These stores share the machine and the disk with the voters, but not a process.
+	redemptions.Go(func() { b.runRedemptions(ctx, "redeem without a voter", b.gateway.Region) })
 	time.Sleep(baselineDuration)
 
 	b.phase.Store("2 steady")
@@ -266,12 +278,15 @@ func TestRegistryBenchmark(t *testing.T) {
 		b.logProcess(node, "at the end")
 	}
 	b.phase.Store("6 check")
-	b.runAtRate(t.Context(), "conflict", *benchmarkCueRate, len(b.sampledCues), func(index int) string { return b.postBid(b.sampledCues[index], -1) })
-	for _, key := range slices.Sorted(maps.Keys(b.samples)) {
-		values := slices.Sorted(slices.Values(b.samples[key]))
-		t.Logf("%-45s count %8d  p50 %7.1f  p99 %7.1f  max %7.1f ms", key, len(values),
-			metrics.GetQuantile(values, 0.5), metrics.GetQuantile(values, 0.99), values[len(values)-1])
-	}
+	b.runAtRate(t.Context(), "conflict", *benchmarkCueRate, len(b.sampledCues), func(index int) (status string) {
+		for range 10 { // 503 says nothing of the ID.
+			if status = b.postBid(b.sampledCues[index], -1); status != "503" {
+				break
+			}
+		}
+		return status
+	})
+	b.logSamples()
 	if count := len(b.samples["conflict, 6 check, 409"]); count == 0 || count != len(b.sampledCues) {
 		t.Errorf("the registry knows %d of %d confirmed cue IDs", count, len(b.sampledCues))
 	}
@@ -290,4 +305,14 @@ func (b *registryBenchmark) logProcess(node *localcluster.Node, label string) {
 		}
 	}
 	b.t.Log(line)
+}
+
+func (b *registryBenchmark) logSamples() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, key := range slices.Sorted(maps.Keys(b.samples)) {
+		values := slices.Sorted(slices.Values(b.samples[key]))
+		b.t.Logf("%-55s count %8d  p50 %7.1f  p99 %7.1f  max %7.1f ms", key, len(values),
+			metrics.GetQuantile(values, 0.5), metrics.GetQuantile(values, 0.99), values[len(values)-1])
+	}
 }
