@@ -33,6 +33,8 @@ type Request struct {
 	Show          string
 	ReplyKey      Key
 	RedirectCount uint8
+	// Hedge, in a join, says what a busy relay may leave out.
+	Hedge Hedge
 	// Pass is a join's sealed pass, or nil. Encode signs the request with PassSecret, which Parse leaves nil.
 	Pass       []byte
 	PassSecret *Key
@@ -68,7 +70,7 @@ func (r *Request) EncodeInto(buffer []byte, key Key, minimumSize int) []byte {
 		body = append(body, r.ReplyKey[:]...)
 		body = append(body, r.Challenge[:]...)
 		body = append(body, r.RedirectCount)
-		body = appendVector(body, nil) // Reserved.
+		body = r.Hedge.appendOptions(body)
 	case KindResume:
 		body = appendVector(body, r.SealedTickets)
 		body = binary.BigEndian.AppendUint32(body, uint32(r.Epoch))
@@ -116,7 +118,7 @@ func (r *Request) Parse(datagram []byte) error {
 		body.readArray(r.ReplyKey[:])
 		body.readArray(r.Challenge[:])
 		r.RedirectCount = body.readUint8()
-		body.readVector() // Reserved.
+		r.Hedge = parseHedge(body.readVector())
 	case KindResume:
 		r.SealedTickets = body.readVector()
 		r.Epoch = ids.Epoch(body.readUint32())

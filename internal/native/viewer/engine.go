@@ -39,17 +39,18 @@ type Engine struct {
 	// replyKey signs joins and probes, and their answers.
 	replyKey control.Key
 
-	events       eventEmitter
-	network      network
-	directory    directory
-	transactions transactionTable
-	session      session
-	resumer      resumer
-	proofs       addressProofs
-	stalls       stallDetector
-	leads        leadDetector
-	survey       regionSurvey
-	stateReport  stateReport
+	events        eventEmitter
+	network       network
+	directory     directory
+	transactions  transactionTable
+	session       session
+	resumer       resumer
+	proofs        addressProofs
+	stalls        stallDetector
+	leads         leadDetector
+	keyframeHedge keyframeHedge
+	survey        regionSurvey
+	stateReport   stateReport
 
 	// current is the only connection whose SRTP keys are in use, or nil.
 	current *connection
@@ -78,6 +79,7 @@ func New(now time.Time, config Config) *Engine {
 	e.resumer = resumer{engine: e}
 	e.stalls = stallDetector{engine: e, frameTime: now}
 	e.leads = leadDetector{engine: e}
+	e.keyframeHedge = keyframeHedge{engine: e}
 	e.survey = regionSurvey{engine: e}
 	if e.err == nil {
 		e.loadHistory(now)
@@ -195,7 +197,11 @@ func (e *Engine) handleControl(now time.Time, path udpio.Path, datagram []byte) 
 	}
 	switch t.request.Kind {
 	case control.KindJoin:
-		e.join.handleResponse(now, t, response)
+		if t.isSuperseded {
+			e.releaseSuperseded(now, t, response)
+		} else {
+			e.join.handleResponse(now, t, response)
+		}
 	case control.KindProbe:
 		e.handleProbeResponse(now, t, response)
 	case control.KindResume:
@@ -236,6 +242,7 @@ func (e *Engine) Poll(now time.Time, output udpio.Output) time.Time {
 	if e.isPlayer() {
 		deadline = transport.PickEarlier(deadline, e.stalls.poll(now))
 		deadline = transport.PickEarlier(deadline, e.leads.poll(now))
+		deadline = transport.PickEarlier(deadline, e.keyframeHedge.poll(now))
 		deadline = transport.PickEarlier(deadline, e.survey.poll(now))
 	}
 	if e.recovery != nil {

@@ -8,19 +8,25 @@ import (
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
-// passPaddingCount datagrams follow a first join, in case its pass names another address. With the two
-// copies they earn 21 kB: the server flights, and a keyframe of 12 kB with its parity.
-const passPaddingCount = 5
+const (
+	// passPaddingCount datagrams follow a first join, in case its pass names another address. With the two
+	// copies they earn 21 kB: the server flights, and a keyframe of 12 kB with its parity.
+	passPaddingCount = 5
+	// maxPassAttempts allows one hedge with the pass. See journal/slow-machines.md.
+	maxPassAttempts = 2
+	// supersededTimeout is how long an attempt with the pass still waits for its flight after another has won.
+	supersededTimeout = time.Second
+)
 
-// addPassRelays puts the pass's relays before the entries, alternately, because either list may be out of date.
-// The first has the address family that the pass proves.
+// addPassRelays puts the pass's first maxPassAttempts relays before the entries. The rest alternate with those, because
+// either list may be out of date. The first has the address family that the pass proves.
 func (j *join) addPassRelays(pass *control.PassDocument) {
 	relays := listPassRelays(pass, j.preferredRegion)
 	j.targets = slices.DeleteFunc(j.targets, func(entry target) bool {
 		return slices.ContainsFunc(relays, entry.hasSameAddress)
 	})
 	for index, relay := range relays {
-		j.targets = slices.Insert(j.targets, min(2*index, len(j.targets)), relay)
+		j.targets = slices.Insert(j.targets, min(max(index, 2*index+1-maxPassAttempts), len(j.targets)), relay)
 	}
 	// As among entries, a family that drops packets silently costs only one attempt.
 	isOtherFamily := func(t target) bool { return familyOf(t.address) != familyOf(j.targets[0].address) }
@@ -29,41 +35,60 @@ func (j *join) addPassRelays(pass *control.PassDocument) {
 	}
 }
 
-// attachPass adds the pass to a new attempt, unless that is a hedge: each attempt with the pass draws a keyframe.
-// A join that recovers a session has no pass either, because another connection may have the playout.
+// attachPass adds the pass to a new attempt, unless maxPassAttempts are unanswered: each draws a keyframe. A join that
+// recovers a session has no pass either, because another connection may have the playout.
 func (j *join) attachPass(t *transaction) {
 	e := j.engine
-	if e.preparation != nil {
-		return // Early media would be more than a keyframe.
-	}
 	pass := e.config.Pass
-	isHedge := e.transactions.find(func(other *transaction) bool {
-		hasFailed := other.isAnswered || e.directory.failedFamilies.contains(other.subject.Path.Remote)
-		return other.request.Pass != nil && !hasFailed
-	}) != nil
-	if pass == nil || t.region != e.directory.passRegion || isHedge || j.pending != nil || e.session.tokenHash != [32]byte{} {
+	// Early media would be more than a preparation's keyframe.
+	if pass == nil || e.preparation != nil || t.region != e.directory.passRegion || j.pending != nil ||
+		e.session.tokenHash != [32]byte{} {
 		return
+	}
+	unansweredCount := 0
+	for _, other := range e.transactions.pending {
+		if other.request.Pass != nil && !other.isAnswered && !e.directory.failedFamilies.contains(other.subject.Path.Remote) {
+			unansweredCount++
+		}
+	}
+	switch {
+	case unansweredCount >= maxPassAttempts || unansweredCount > 0 && (j.hasWaited || t.subject.Path.TCP):
+		return
+	case unansweredCount > 0:
+		t.request.Hedge = control.HedgeOfRequest
+	// An earlier join's proof probably names this address. After a refusal, padding would add to an overload.
+	case len(e.proofs.list) == 0 && !t.subject.Path.TCP && !j.transport.hasUDPAnswer:
+		t.paddingCount = passPaddingCount
 	}
 	t.request.Pass = pass.Sealed
 	t.request.PassSecret = (*control.Key)(pass.Secret)
-	// An earlier join's proof probably names this address. After a refusal, padding would add to an overload.
-	if len(e.proofs.list) == 0 && !t.subject.Path.TCP && !j.hasUDPAnswer {
-		t.paddingCount = passPaddingCount
-	}
 }
 
-// abandonRequests ends the attempts after a server flight. One with the pass still waits for its own flight: its
-// keyframe may be on the way, and an unanswered credit counts against everyone behind this IP address.
-// So do those in the preferred region, if the flight is from another region.
+// abandonRequests ends the attempts after a server flight from region. Those of the preferred region continue if region
+// is another.
 func (j *join) abandonRequests(now time.Time, region int) {
 	table := &j.engine.transactions
-	kept := table.find(func(t *transaction) bool { return t.request.Pass != nil && !t.isAnswered })
-	table.remove(now, func(t *transaction) bool {
-		isPreferred := t.region == j.preferredRegion && region != j.preferredRegion
-		return t.request.Kind == control.KindJoin && t != kept && !isPreferred
-	})
-	if kept != nil && len(kept.earlyPackets) == 0 {
-		kept.sendTime = time.Time{} // Another copy could draw a second keyframe.
+	isAbandoned := func(t *transaction) bool {
+		return t.request.Kind == control.KindJoin && (t.region != j.preferredRegion || region == j.preferredRegion)
+	}
+	for _, t := range table.pending {
+		if isAbandoned(t) && t.request.Pass != nil && !t.isAnswered {
+			t.isAnswered, t.isSuperseded, t.sendTime, t.expiry = true, true, time.Time{}, now.Add(supersededTimeout)
+			table.events.emit(now, EventAbandoned, t.subject)
+		}
+	}
+	table.remove(now, func(t *transaction) bool { return isAbandoned(t) && !t.isSuperseded })
+}
+
+// releaseSuperseded answers the server flight of an attempt that has lost with a Leave and no Hello, so it never becomes
+// a session. That ends its early media, and validates its credit, which would count against everyone behind this IP address.
+func (e *Engine) releaseSuperseded(now time.Time, t *transaction, response *control.Response) {
+	e.transactions.remove(now, func(other *transaction) bool { return other == t })
+	if response.Status != control.StatusOK {
+		return
+	}
+	if c, err := openConnection(now, e, t, response); err == nil {
+		c.leave(now)
 	}
 }
 

@@ -162,11 +162,13 @@ func (h *regionHedge) tryRegion(now time.Time, region int) {
 	delay := regionSilenceTimeout
 	if targets := h.sortByAttempt(e.directory.listRegionTargets(region)); len(targets) > 0 {
 		relay := targets[0]
-		j.startAttempt(now, relay, j.useTCP)
+		j.startAttempt(now, relay, j.transport.useTCP)
 		rtt := cmp.Or(e.directory.getEstimate(region).rtt, e.network.rtt()+regionSilenceTimeout)
 		delay = rtt + retransmitInterval // That covers one retransmission.
 		if h.attemptCount++; j.silentCount > fastHedgeCount {
-			j.startAttempt(now, relay, !j.useTCP)
+			if j.transport.allowsFallback(now) {
+				j.startAttempt(now, relay, !j.transport.useTCP)
+			}
 			delay = max(delay, slowHedgeDelay)
 		}
 	}

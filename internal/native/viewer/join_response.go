@@ -10,7 +10,8 @@ import (
 	"github.com/liverelay/liverelay/internal/transport"
 )
 
-// maxImmediateRetries is how many refusals in a row are followed to an alternate without waiting.
+// maxImmediateRetries is how many refusals in a row are followed to an alternate without waiting. After the first wait
+// for a retry-after, it is one: overloaded relays name each other.
 const maxImmediateRetries = 2
 
 func (j *join) handleResponse(now time.Time, t *transaction, response *control.Response) {
@@ -20,7 +21,7 @@ func (j *join) handleResponse(now time.Time, t *transaction, response *control.R
 	switch {
 	case response.Status == control.StatusOK:
 		j.handleFlight(now, t, response)
-	case j.pending != nil: // A hedge has overtaken the attempt with the pass.
+	case j.pending != nil: // An attempt in another region has overtaken this one.
 	case response.Status == control.StatusChallenge:
 		if t.request.Challenge != response.Challenge && !t.isAnswered {
 			j.recordAnswer(now, t)
@@ -48,8 +49,7 @@ func (j *join) recordAnswer(now time.Time, t *transaction) {
 		}
 		network.recordRTT(sample, 0)
 	}
-	j.hasUDPAnswer = j.hasUDPAnswer || !t.subject.Path.TCP
-	j.useTCP = !j.hasUDPAnswer
+	j.transport.recordAnswer(t.subject.Path)
 	j.silentCount = 0
 }
 
@@ -87,6 +87,7 @@ func (j *join) handleFlight(now time.Time, t *transaction, response *control.Res
 	c.setHello(&hello)
 	j.pending = c
 	j.handshake = nil
+	e.keyframeHedge.recordFlight(now)
 	j.postponeHedges(now)
 	c.startCheck(now, true)
 	e.events.emit(now, EventHandshake, c.subject)
@@ -119,6 +120,11 @@ func (j *join) handleRefusal(now time.Time, t *transaction, response *control.Re
 	}
 	e := j.engine
 	e.transactions.recordAnswer(now, t, response)
+	if j.state == joinRacingKeyframe {
+		e.endJoin(now)
+		return
+	}
+	j.transport.recordRefusal(now, t.subject.Path, response)
 	// Only the answer to a check comes from an authenticated relay, so only that can stop a viewer.
 	isFinal := response.Status >= control.StatusUnauthorized && t.request.Kind == control.KindCheck
 	switch {
@@ -175,7 +181,11 @@ func (j *join) followAlternates(now time.Time, relay target, refusal *control.Re
 
 	// A relay names no alternate if its region is full, or if it reaches no other node. One more attempt tells which.
 	hasNoAlternate := isFull && len(refusal.Alternates) == 0
-	mustWait := j.retryCount > maxImmediateRetries || hasNoAlternate && j.hasSkippedRetryAfter
+	maxRetryCount := maxImmediateRetries
+	if isFull && j.hasWaited {
+		maxRetryCount = 1
+	}
+	mustWait := j.retryCount > maxRetryCount || hasNoAlternate && j.hasSkippedRetryAfter
 	if !mustWait && !isFull {
 		return
 	}
@@ -191,6 +201,7 @@ func (j *join) followAlternates(now time.Time, relay target, refusal *control.Re
 		return
 	}
 	j.retryCount = 0
+	j.hasWaited = true
 	j.promoteLeastRecentTarget()
 }
 

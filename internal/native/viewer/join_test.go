@@ -220,7 +220,7 @@ func TestRefusedJoinDoesNotRaceTCPAtOnce(t *testing.T) {
 	s.runFor(modelRetryAfter/2 + 4*hedgeDelay)
 	attempts := s.listEvents(EventAttemptStarted, control.KindJoin)
 	for _, attempt := range attempts {
-		if attempt.Path.TCP || len(attempts) <= 1+firstTCPAttempt {
+		if attempt.Path.TCP || len(attempts) <= 1+firstFallbackAttempt {
 			s.failf("%d attempts, one of them on %v", len(attempts), attempt.Path)
 		}
 	}

@@ -33,6 +33,8 @@ type network struct {
 	// measuredRTT is 0 before the first sample. isRTTCurrent is false until it has one from the present link.
 	measuredRTT  time.Duration
 	isRTTCurrent bool
+	// hasCarriedUDP is set if an earlier Engine has lately played over UDP on this link.
+	hasCarriedUDP bool
 	// idleRTT is the latest sample that the present link gave while it was idle, or 0.
 	idleRTT time.Duration
 	// activityTime is the latest answer from any relay, or the start of the latest join or recovery.
@@ -40,7 +42,9 @@ type network struct {
 	uplink       uplinkQueue
 }
 
-func (n *network) changeLink(link uint32)       { n.link, n.uplink = link, uplinkQueue{} }
+func (n *network) changeLink(link uint32) {
+	n.link, n.uplink, n.hasCarriedUDP = link, uplinkQueue{}, false
+}
 func (n *network) recordActivity(now time.Time) { n.activityTime = now }
 
 func (n *network) setTransport(now time.Time, useTCP bool) {
@@ -87,8 +91,8 @@ func (n *network) recordRTT(sample, silence time.Duration) {
 	n.isRTTCurrent = true
 }
 
-// restoreRTT uses rtt, which an earlier Engine has measured, until the first sample.
-func (n *network) restoreRTT(rtt time.Duration) { n.measuredRTT = rtt }
+// restoreRTT uses rtt, which an earlier Engine has measured over UDP, until the first sample.
+func (n *network) restoreRTT(rtt time.Duration) { n.measuredRTT, n.hasCarriedUDP = rtt, rtt > 0 }
 
 // replaceRTT follows a change of region.
 func (n *network) replaceRTT(rtt time.Duration) {

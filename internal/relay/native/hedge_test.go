@@ -1,0 +1,49 @@
+package native
+
+import (
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/crypto/dtls13"
+	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
+)
+
+func (v *scriptedViewer) buildHedge(hedge control.Hedge) []byte {
+	v.handshake = dtls13.NewClient(nil)
+	request := control.Request{
+		Kind: control.KindJoin, Transaction: control.NewTransactionID(0), Show: testShow, DTLS: v.handshake.GetHello(), Hedge: hedge,
+	}
+	if hedge != control.HedgeOfKeyframe {
+		sealed, secret := v.sealPass()
+		request.Pass, request.PassSecret = sealed, &secret
+	}
+	return request.Encode(request.ReplyKey, requestSize)
+}
+
+func TestBusyRelayDeclinesTheWorkOfHedges(t *testing.T) {
+	for _, test := range []struct {
+		hedge           control.Hedge
+		isBusy          bool
+		expectedStatus  control.Status
+		expectsKeyframe bool
+	}{
+		{control.HedgeNone, true, control.StatusOK, true},
+		{control.HedgeOfRequest, false, control.StatusOK, true},
+		{control.HedgeOfRequest, true, control.StatusOK, false},
+		{control.HedgeOfKeyframe, false, control.StatusOK, false},
+		{control.HedgeOfKeyframe, true, control.StatusRetryAfter, false},
+	} {
+		h := newHarness(t, 10)
+		h.publishKeyframe()
+		if test.isBusy {
+			late := udpio.Datagram{Path: h.newPath(), Data: h.newViewer().buildJoin(), ReceiveTime: h.Now().Add(-130 * time.Millisecond)}
+			h.shard.RunStep(h.Now(), []udpio.Datagram{late})
+		}
+		v := h.newViewer()
+		status := v.send(v.buildHedge(test.hedge)).Status
+		if size := v.countBytes(); status != test.expectedStatus || (size >= keyframeSize) != test.expectsKeyframe {
+			t.Errorf("%+v: status %v and %d bytes", test, status, size)
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+	"github.com/liverelay/liverelay/internal/native/viewer"
+)
+
+// The pass's first relay pauses. Its answer arrives during the hedge's handshake, or after the join has ended.
+func TestHedgeWithPassTakesOneRoundTripAndOneSession(t *testing.T) {
+	const rtt, hedgeDelay = 100 * time.Millisecond, 160 * time.Millisecond
+	fixture := newSimulationFixture(t)
+	for _, pause := range []time.Duration{250 * time.Millisecond, 700 * time.Millisecond} {
+		for seed := range uint64(5) {
+			s := fixture.startSimulation(scenario.NewRandom(seed, 0), typicalShowOptions)
+			s.addViewer(link.Parameters{RTT: rtt})
+			v := &scoredViewer{simulatedViewer: s.viewers[0]}
+			pass := v.issuePass(v.publicAddress(0))
+			paused := s.findRelay(pass.Relays[0].Addresses[0])
+			paused.pauseStart, paused.pauseEnd = s.GetTime(), s.GetTime().Add(pause)
+			v.tap(viewer.Config{Seed: seed, Pass: pass})
+			s.AdvanceTime(pause + 2*rtt)
+
+			if elapsed := v.engine.GetStatistics().FirstFrameTime; elapsed == 0 || elapsed >= hedgeDelay+2*rtt {
+				t.Errorf("pause %v, seed %d: first frame after %v, expected one round trip after the hedge", pause, seed, elapsed)
+			}
+			var joinCount uint64
+			for _, relay := range s.relays {
+				count, _ := relay.process.GetAdmissionCounts()
+				joinCount += count
+			}
+			if joinCount != 1 || len(s.audit.connections) != 2 {
+				t.Errorf("pause %v, seed %d: %d sessions of %d handshakes, expected 1 of 2", pause, seed, joinCount, len(s.audit.connections))
+			}
+			if count := paused.process.group.Cascade.ListShows()[0].ViewerCount - 1; count != 0 {
+				t.Errorf("pause %v, seed %d: the paused relay still feeds %d viewers", pause, seed, count)
+			}
+			for _, path := range s.audit.paths {
+				if path.creditProcess != nil && !path.isValidated {
+					t.Errorf("pause %v, seed %d: a credit is not validated", pause, seed)
+				}
+			}
+			if err := s.getError(); err != nil {
+				t.Errorf("pause %v, seed %d: %v", pause, seed, err)
+			}
+		}
+	}
+}
