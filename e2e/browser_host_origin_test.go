@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/browser"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/node/localcluster"
-	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 // listUnreachableOrigins returns the relays of a Publisher's first sessions, none of which connects. Its ICE timeouts are
@@ -79,7 +77,6 @@ func TestBrowserPublisherDetectsAnUplinkFailure(t *testing.T) {
 	})()`)
 	requireNoError(t, err)
 	if isConnected {
-		err = errors.New("state = connected 4 s after the uplink's failure, expected recovering")
+		t.Error("state = connected 4 s after the uplink's failure, expected recovering")
 	}
-	testtool.ExpectFailure(t, "the origin's keepalives hide an uplink failure from the browser's Publisher", err)
 }

@@ -36,6 +36,17 @@ type ingestProcess struct {
 
 // startIngest runs `liverelay ingest` with every listener, and by default the capacity for one show.
 func (c sdkCluster) startIngest(extraArguments ...string) ingestProcess {
+	return c.startIngestAt([]string{c.GetGatewayURL()}, extraArguments...)
+}
+
+func formatGatewayFlags(gatewayURLs []string) (flags []string) {
+	for _, gatewayURL := range gatewayURLs {
+		flags = append(flags, "--gateway", gatewayURL)
+	}
+	return flags
+}
+
+func (c sdkCluster) startIngestAt(gatewayURLs []string, extraArguments ...string) ingestProcess {
 	testtool.FindProgram(c.t, "ffmpeg")
 	// A cluster that never starts reserves the ports, and has the certificate.
 	spare := newCluster(c.t, localcluster.Options{})
@@ -43,9 +54,10 @@ func (c sdkCluster) startIngest(extraArguments ...string) ingestProcess {
 	requireNoError(c.t, err)
 	ingest := ingestProcess{t: c.t, addresses: map[string]string{}}
 	arguments := []string{
-		"ingest", "--gateway", c.GetGatewayURL(), "--max-shows", "1", "--srt-passphrase", srtPassphrase,
+		"ingest", "--max-shows", "1", "--srt-passphrase", srtPassphrase,
 		"--tls-certificate-file", certificatePath, "--tls-key-file", certificatePath,
 	}
+	arguments = append(arguments, formatGatewayFlags(gatewayURLs)...)
 	for index, flag := range []string{"rtmp", "rtmps", "srt", "admin"} {
 		ingest.addresses[flag] = spare.Nodes[index].Config.Gossip.Listen.String()
 		arguments = append(arguments, "--"+flag, ingest.addresses[flag])

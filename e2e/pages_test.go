@@ -106,7 +106,7 @@ func findCenter(t *testing.T, page *browser.Page, selector string) (x, y float64
 
 func TestDoubleClickOnPreviewKeepsTheCameraPrivate(t *testing.T) {
 	mux := http.NewServeMux()
-	web.RegisterHandlers(mux)
+	web.RegisterHandlers(mux, nil)
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	page := openPage(t, server.URL+"/publish/#show=shop&token=token")

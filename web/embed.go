@@ -4,6 +4,8 @@ package web
 
 import (
 	"embed"
+	"encoding/json"
+	"fmt"
 	"io/fs"
 	"net/http"
 	"strings"
@@ -12,12 +14,25 @@ import (
 //go:embed static
 var files embed.FS
 
+const cacheControl = "public, max-age=300"
+
 // contentSecurityPolicy allows blob: for the worker that reads cues.
 const contentSecurityPolicy = "default-src 'self'; img-src 'self' data:; worker-src blob:; base-uri 'none'"
 
-// RegisterHandlers serves a gateway's pages at /player/ and /publish/.
-func RegisterHandlers(mux *http.ServeMux) {
-	registerPages(mux, contentSecurityPolicy, "/player/", "/publish/")
+// RegisterHandlers serves a gateway's pages at /player/ and /publish/. Those send tokens only to their own gateway, and
+// to the valid base URLs in fallbackURLs.
+func RegisterHandlers(mux *http.ServeMux, fallbackURLs []string) {
+	policy := contentSecurityPolicy + "; connect-src 'self'"
+	for _, fallbackURL := range fallbackURLs {
+		policy += " " + strings.TrimRight(fallbackURL, "/") + "/"
+	}
+	registerPages(mux, policy, "/player/", "/publish/")
+	list, _ := json.Marshal(append([]string{}, fallbackURLs...)) // Strings always have an encoding.
+	mux.HandleFunc("GET /assets/fallback-gateways.js", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Cache-Control", cacheControl)
+		writer.Header().Set("Content-Type", "text/javascript; charset=utf-8")
+		fmt.Fprintf(writer, "export const FALLBACK_GATEWAYS = %s;\n", list)
+	})
 }
 
 // RegisterStatusPage serves /status/, which needs the admin API on the same origin. It may play video
@@ -32,7 +47,7 @@ func registerPages(mux *http.ServeMux, policy string, paths ...string) {
 	fileServer := http.FileServerFS(static)
 	for _, path := range append(paths, "/assets/{file}") {
 		mux.HandleFunc("GET "+path, func(writer http.ResponseWriter, request *http.Request) {
-			writer.Header().Set("Cache-Control", "public, max-age=300")
+			writer.Header().Set("Cache-Control", cacheControl)
 			writer.Header().Set("Content-Security-Policy", policy)
 			writer.Header().Set("X-Content-Type-Options", "nosniff")
 			fileServer.ServeHTTP(writer, request)

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/url"
 	"os/exec"
 	"runtime"
 	"time"
@@ -27,24 +26,24 @@ import (
 const coresPerShow = 2
 
 type ingestCommand struct {
-	Gateway            url.URL `required:"" placeholder:"URL" help:"Gateway to publish to."`
-	RTMP               string  `placeholder:":1935" help:"TCP address for RTMP, which sends tokens in clear text."`
-	RTMPS              string  `placeholder:":443" help:"TCP address for RTMP over TLS."`
-	TLSCertificateFile string  `placeholder:"FILE" help:"PEM certificate chain for RTMPS."`
-	TLSKeyFile         string  `placeholder:"FILE" help:"PEM private key for RTMPS."`
-	SRT                string  `placeholder:":8890" help:"UDP address for SRT, which sends tokens in clear text."`
-	SRTPassphrase      string  `env:"SRT_PASSPHRASE" placeholder:"TEXT" help:"Passphrase that SRT hosts must encrypt with."`
-	MaxShows           uint16  `placeholder:"N" help:"Refuse further shows. The default is one for every two cores."`
-	Admin              string  `placeholder:"127.0.0.1:7842" help:"TCP address for /metrics and /readyz."`
-	FFmpeg             string  `name:"ffmpeg" default:"ffmpeg" help:"ffmpeg 5.1 or later, with libx264 and libopus."`
+	Gateway            []string `required:"" sep:"none" placeholder:"URL" help:"Gateway to publish to. Repeat it to name fallbacks, in order of preference."`
+	RTMP               string   `placeholder:":1935" help:"TCP address for RTMP, which sends tokens in clear text."`
+	RTMPS              string   `placeholder:":443" help:"TCP address for RTMP over TLS."`
+	TLSCertificateFile string   `placeholder:"FILE" help:"PEM certificate chain for RTMPS."`
+	TLSKeyFile         string   `placeholder:"FILE" help:"PEM private key for RTMPS."`
+	SRT                string   `placeholder:":8890" help:"UDP address for SRT, which sends tokens in clear text."`
+	SRTPassphrase      string   `env:"SRT_PASSPHRASE" placeholder:"TEXT" help:"Passphrase that SRT hosts must encrypt with."`
+	MaxShows           uint16   `placeholder:"N" help:"Refuse further shows. The default is one for every two cores."`
+	Admin              string   `placeholder:"127.0.0.1:7842" help:"TCP address for /metrics and /readyz."`
+	FFmpeg             string   `name:"ffmpeg" default:"ffmpeg" help:"ffmpeg 5.1 or later, with libx264 and libopus."`
 
 	Renditions   bridge.Renditions `placeholder:"1280:2000,854:800,426:250" help:"Longer side:kbit/s of each rendition."`
 	DrainTimeout time.Duration     `default:"30s" help:"How long shows may continue after SIGTERM."`
 }
 
 func (c ingestCommand) Run(signalContext context.Context) error {
-	if c.Gateway.Scheme != "http" && c.Gateway.Scheme != "https" {
-		return fmt.Errorf("--gateway is %q, expected an http or https URL", c.Gateway.Redacted())
+	if err := validateGatewayFlags(c.Gateway); err != nil {
+		return err
 	}
 	if c.RTMP == "" && c.RTMPS == "" && c.SRT == "" {
 		return errors.New("give at least one of --rtmp, --rtmps and --srt")
@@ -69,7 +68,7 @@ func (c ingestCommand) Run(signalContext context.Context) error {
 	defer closeLog()
 	slog.SetDefault(logger)
 	options := bridge.Options{
-		GatewayURL:   c.Gateway.String(),
+		GatewayURLs:  c.Gateway,
 		FFmpegPath:   ffmpegPath,
 		MaxShowCount: cmp.Or(int(c.MaxShows), runtime.GOMAXPROCS(0)/coresPerShow, 1),
 		Renditions:   c.Renditions,

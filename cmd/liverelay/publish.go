@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"net/url"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/ids"
@@ -34,6 +36,9 @@ func (c publishCommand) Run(ctx context.Context) error {
 	if err := ids.ValidateShowName(c.Show); err != nil {
 		return err
 	}
+	if err := validateGatewayFlags(c.Gateway); err != nil {
+		return err
+	}
 	if c.Duration < 0 {
 		return fmt.Errorf("--duration is %s, expected a positive time", c.Duration)
 	}
@@ -46,14 +51,7 @@ func (c publishCommand) Run(ctx context.Context) error {
 		ctx, cancel = context.WithTimeout(ctx, c.Duration)
 		defer cancel()
 	}
-	var endpointURLs []string
-	for _, gatewayURL := range c.Gateway {
-		endpointURL := signaling.BuildEndpointURL(gatewayURL, c.Show, signaling.WHIP)
-		if c.Standby {
-			endpointURL += "?standby=true"
-		}
-		endpointURLs = append(endpointURLs, endpointURL)
-	}
+	endpointURLs := signaling.BuildPublisherURLs(c.Gateway, c.Show, c.Standby)
 	logger, closeLog, err := node.StartLogger(ctx, config.New().Log)
 	if err != nil {
 		return err
@@ -64,6 +62,20 @@ func (c publishCommand) Run(ctx context.Context) error {
 		URL: endpointURLs[0], FallbackURLs: endpointURLs[1:], Token: c.Token, Sources: sources,
 		PacketBytes: c.PacketBytes, Logger: logger,
 	})
+}
+
+// validateGatewayFlags finds a mistyped fallback before it is needed.
+func validateGatewayFlags(gatewayURLs []string) error {
+	for _, gatewayURL := range gatewayURLs {
+		parsed, err := url.Parse(gatewayURL)
+		if err != nil {
+			return fmt.Errorf("--gateway is invalid, expected an http or https URL: %w", errors.Unwrap(err))
+		}
+		if parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" {
+			return fmt.Errorf("--gateway is %q, expected an http or https URL", parsed.Redacted())
+		}
+	}
+	return nil
 }
 
 func (c publishCommand) createSources() (sources []source.Source, err error) {

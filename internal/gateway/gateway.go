@@ -31,14 +31,16 @@ type Placer interface {
 	PickOrigins(show string) []membership.Member
 }
 
-// Options configures a gateway. Every field is required.
+// Options configures a gateway. Every field but FallbackURLs is required.
 type Options struct {
 	Keyring *auth.Keyring
 	Tokens  *auth.TokenVerifier
 	// Regions are the configured regions of the bootstrap document.
-	Regions    []control.Region
-	GetMembers func() []membership.Member
-	Placer     Placer
+	Regions []control.Region
+	// FallbackURLs are the gateways that the pages use when this one's region fails, in order of preference.
+	FallbackURLs []string
+	GetMembers   func() []membership.Member
+	Placer       Placer
 	// IsUnreachable is the method of a ReachabilityMonitor.
 	IsUnreachable func(ids.RelayID) bool
 	RPCClient     *rpc.Client
@@ -101,9 +103,9 @@ func NewServer(options Options) *http.Server {
 	for _, protocol := range []signaling.Protocol{signaling.WHIP, signaling.WHEP} {
 		(&endpoint{g, protocol}).registerHandlers(mux)
 	}
-	web.RegisterHandlers(mux)
+	web.RegisterHandlers(mux, options.FallbackURLs)
 	return &http.Server{
-		Handler:           promhttp.InstrumentHandlerCounter(requests, allowCrossOrigin(mux)),
+		Handler:           promhttp.InstrumentHandlerCounter(requests, addCommonHeaders(mux, options.Keyring.GetRegion())),
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 15 * time.Second, WriteTimeout: 30 * time.Second,
 		// A player that recovers on an open connection saves two round trips.
 		IdleTimeout:    5 * time.Minute,
@@ -113,14 +115,16 @@ func NewServer(options Options) *http.Server {
 	}
 }
 
-// allowCrossOrigin admits every origin. That is safe because only bearer tokens, never cookies, authorize.
-func allowCrossOrigin(next http.Handler) http.Handler {
+// addCommonHeaders names the region, and admits every origin. That is safe because only bearer tokens, never cookies,
+// authorize.
+func addCommonHeaders(next http.Handler, region string) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		header := writer.Header()
+		header.Set(signaling.RegionHeader, region)
 		header.Set("Access-Control-Allow-Origin", "*")
 		header.Set("Access-Control-Expose-Headers",
 			"Location, ETag, Link, Accept-Patch, Accept-Post, Retry-After, "+signaling.AdmissionHeader+", "+
-				signaling.ReconnectHeader)
+				signaling.ReconnectHeader+", "+signaling.RegionHeader)
 		if request.Method != http.MethodOptions {
 			next.ServeHTTP(writer, request)
 			return

@@ -30,7 +30,7 @@ func startGateway(n *node) (service, error) {
 		IsUnreachable: reachability.IsUnreachable, GetAccessStatus: n.getAccessStatus,
 		CreateCheckpoint: n.revocations.CreateCheckpoint, FindRevocationSince: n.revocations.FindRevocationSince,
 		PassLifetime: n.config.Relay.TicketLifetime, HasRevocations: n.revocations.IsSynchronized,
-		GetRegionTime: n.revocations.RegionTime,
+		GetRegionTime: n.revocations.RegionTime, FallbackURLs: n.config.ListGatewayURLs(),
 	}
 	for _, region := range n.config.Regions {
 		options.Regions = append(options.Regions, control.Region{Name: region.Name, Entries: region.Entries})

@@ -2,6 +2,7 @@
 
 import { addListener, callApp, throwIfAborted } from "./compatibility.js";
 import { type Connection, StatusError, isFinalError, sleep } from "./connection.js";
+import { type Gateway, GatewayList } from "./gateways.js";
 import { addNat64Candidates } from "./nat64.js";
 import { RelayClock } from "./relay-clock.js";
 import type { SignaledConnection } from "./signaled-connection.js";
@@ -27,14 +28,20 @@ const MIN_EVICTION_DELAY_MS = 2500;
 const MOVE_CLOSE_DELAY_MS = 300;
 /** The first sender report follows the first media. */
 const SENDER_REPORT_TIMEOUT_MS = 1000;
+/** A silence of this length starts the probes of the gateways, unless it has already started a new session. */
+const PROBE_SILENCE_MS = 400;
+/** A silence of this length is a fault if the session's gateway is lost too, as in the death of a zone or a region. */
+const LOST_GATEWAY_SILENCE_MS = 600;
+/** After this many ICE timeouts in a row, the next offer goes to another region. */
+const REGION_ICE_TIMEOUT_COUNT = 2;
 
 const increaseDelay = (delayMs: number) => Math.min(Math.max(2 * delayMs, MIN_RETRY_DELAY_MS), MAX_RETRY_DELAY_MS);
 
 export type State = "idle" | "connecting" | "connected" | "recovering" | "stopped";
 
 export interface ClientOptions {
-  /** The gateway's base URL, such as `https://live.example.com`. */
-  gateway: string;
+  /** The gateway's base URL, such as `https://live.example.com`, or those of several regions, the nearest first. */
+  gateway: string | string[];
   show: string;
   /** A session token, or a function that returns an unexpired one for each new session. */
   token: TokenOption;
@@ -58,6 +65,7 @@ export abstract class Client<Options extends ClientOptions> {
   readonly #lifetime = new AbortController();
   /** Aborts at `stop`. */
   protected readonly stopSignal = this.#lifetime.signal;
+  protected readonly gateways: GatewayList;
   protected readonly clock = new RelayClock();
   /** Set while a new connection is being made. */
   #attempt?: AbortController;
@@ -83,6 +91,7 @@ export abstract class Client<Options extends ClientOptions> {
     private readonly silenceTimeoutMs: number,
   ) {
     this.#tokens = new TokenSource(options);
+    this.gateways = new GatewayList(options.gateway);
   }
 
   /** Returns a connected session, or rejects. It closes the session if `signal` aborts first. */
@@ -148,6 +157,7 @@ export abstract class Client<Options extends ClientOptions> {
   /** Moves to the current network. The browser's own network events call it too. */
   notifyNetworkChange(): void {
     this.#restartTime = performance.now();
+    this.gateways.discardProbes();
     // After a failed restart, silence leads to a new session.
     this.connection?.followNetworkChange().catch(() => (this.#restartTime = -Infinity));
     // The candidates of a running attempt belong to the previous network.
@@ -168,10 +178,9 @@ export abstract class Client<Options extends ClientOptions> {
     return statistics;
   }
 
-  /** Returns the URL of one of the show's endpoints at the gateway. */
-  protected buildShowUrl(endpoint: string): URL {
-    const { gateway, show } = this.options;
-    return new URL(`${gateway.replace(/\/+$/, "")}/v1/shows/${encodeURIComponent(show)}/${endpoint}`, location.href);
+  /** Returns the URL of one of the show's endpoints. */
+  protected buildShowUrl(gateway: Gateway, endpoint: string): URL {
+    return gateway.buildUrl(`shows/${encodeURIComponent(this.options.show)}/${endpoint}`);
   }
 
   protected getToken(): Promise<string> {
@@ -183,10 +192,9 @@ export abstract class Client<Options extends ClientOptions> {
     parameters: Record<string, string> = {},
     headers: Record<string, string> = {},
   ): Promise<SignaledConnection> {
-    const url = this.buildShowUrl(this.protocol);
-    url.search = String(new URLSearchParams(parameters));
-    if (this.previousSession) url.searchParams.set("avoid", this.previousSession);
-    if (this.protocol === "whip") for (const name of this.#earlierFailures) url.searchParams.append("avoid", name);
+    const query = new URLSearchParams(parameters);
+    if (this.previousSession) query.set("avoid", this.previousSession);
+    if (this.protocol === "whip") for (const name of this.#earlierFailures) query.append("avoid", name);
     if (this.#unusedConnection && !this.hasAllTransceivers(this.#unusedConnection.peer)) {
       void this.#unusedConnection.close();
       this.#unusedConnection = undefined;
@@ -197,7 +205,9 @@ export abstract class Client<Options extends ClientOptions> {
     try {
       if (connection.peer.getTransceivers().length === 0) this.addTransceivers(connection.peer);
       hasTransceivers = true;
-      await connection.negotiate({ url, token: await this.getToken() }, headers);
+      const token = await this.getToken();
+      const buildUrl = (gateway: Gateway) => Object.assign(this.buildShowUrl(gateway, this.protocol), { search: String(query) });
+      await connection.negotiate(this.gateways, (gateway) => ({ url: buildUrl(gateway), token }), headers);
       return connection;
     } catch (error) {
       if (!hasTransceivers || this.#unusedConnection || this.#state === "stopped") void connection.close();
@@ -221,7 +231,8 @@ export abstract class Client<Options extends ClientOptions> {
         setTimeout(fail, CONNECT_TIMEOUT_MS);
         const checkIce = () => {
           if (!connection.isWaitingForIce) return;
-          this.#iceTimeoutCount++;
+          if (++this.#iceTimeoutCount % REGION_ICE_TIMEOUT_COUNT === 0) this.gateways.avoidRegion(connection.gateway!);
+          else this.gateways.startProbes();
           if (this.previousSession) this.#earlierFailures = [this.previousSession, ...this.#earlierFailures.slice(0, 1)];
           this.previousSession = connection.name;
           fail();
@@ -316,6 +327,7 @@ export abstract class Client<Options extends ClientOptions> {
   }
 
   #endAttempt(): void {
+    if (this.#attempt) this.gateways.discardProbes();
     this.#attempt?.abort();
     this.#attempt = undefined;
     this.#iceTimeoutCount = 0;
@@ -324,13 +336,22 @@ export abstract class Client<Options extends ClientOptions> {
     this.#setState("connected", undefined, this.#hasReportedError);
   }
 
+  /** Reports whether `silenceMs` means a fault. Before that, it starts the probes. */
+  #checkSilence(connection: Connection, silenceMs: number): boolean {
+    // A restart gets twice the timeout, because it includes an HTTP exchange.
+    const elapsedMs = Math.min(silenceMs, (performance.now() - this.#restartTime) / 2);
+    if (elapsedMs >= this.silenceTimeoutMs) return true;
+    if (elapsedMs >= PROBE_SILENCE_MS) this.gateways.startProbes();
+    return elapsedMs >= LOST_GATEWAY_SILENCE_MS && this.gateways.isLost(connection.gateway!);
+  }
+
   async #monitorConnection(): Promise<void> {
     for (; !this.#lifetime.signal.aborted; await sleep(POLL_INTERVAL_MS)) {
       const connection = this.connection;
       const silenceMs = (await connection?.measureSilence()) ?? 0;
       if (connection?.clockReading) this.clock.addReading(connection.clockReading);
       if (connection && performance.now() - this.#connectTime > SENDER_REPORT_TIMEOUT_MS) {
-        this.clock.refresh(this.buildShowUrl("../../time")).catch(() => {}); // A later poll asks again.
+        this.clock.refresh(connection.gateway!.buildUrl("time")).catch(() => {}); // A later poll asks again.
       }
       this.handlePoll();
       if (!connection || connection !== this.connection) continue;
@@ -347,8 +368,8 @@ export abstract class Client<Options extends ClientOptions> {
         else if (!this.#attempt) void this.#replaceConnection();
         this.#setState("connected");
         continue;
-      } else if (Math.min(silenceMs, (performance.now() - this.#restartTime) / 2) < this.silenceTimeoutMs) {
-        continue; // A restart gets twice the timeout, because it includes an HTTP exchange.
+      } else if (!this.#checkSilence(connection, silenceMs)) {
+        continue;
       }
       // Only media carries a request to move. Without media, a close is that request, and the move may still succeed.
       if (this.connection || this.hasMedia()) this.#setState("recovering");

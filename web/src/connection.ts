@@ -1,6 +1,7 @@
 /** One session at a relay: an RTCPeerConnection and its HTTP resource. */
 
 import { UnsupportedBrowserError, fetchWithTimeout, requireWebRtc } from "./compatibility.js";
+import type { Gateway } from "./gateways.js";
 import type { ClockReading } from "./relay-clock.js";
 
 const REQUEST_TIMEOUT_MS = 5000;
@@ -85,6 +86,8 @@ export abstract class Connection {
   beforeClose?: () => void;
   /** The session's resource, once it is known. */
   resource?: Resource;
+  /** The gateway of `resource`. */
+  gateway?: Gateway;
   /** True once a DELETE has got an answer from the relay, or from a gateway that no longer knows the relay. */
   isDeleted = false;
   #isClosed = false;
@@ -124,7 +127,7 @@ export abstract class Connection {
     return sources.some(({ source }) => source === MOVE_CSRC);
   }
 
-  /** Returns the time since a call last saw new input, in milliseconds. */
+  /** Returns the time since a call last saw new input, or feedback to a publisher's media, in milliseconds. */
   async measureSilence(): Promise<number> {
     const sampleTime = performance.now();
     let receivedBytes = 0;
@@ -147,7 +150,12 @@ export abstract class Connection {
     // The sum falls when the browser prunes a pair.
     if (receivedBytes > this.#receivedBytes || this.#lastInputTime === 0) this.#lastInputTime = performance.now();
     this.#receivedBytes = receivedBytes;
-    return Math.max(0, sampleTime - this.#lastInputTime);
+    return Math.max(0, sampleTime - this.#lastInputTime, this.measureMissingFeedback(reports));
+  }
+
+  /** Returns how long the relay has acknowledged nothing that it was sent, less any time that a repair may take. */
+  protected measureMissingFeedback(_reports: any[]): number {
+    return 0;
   }
 
   /** Ends the session. Resolves to the relay's reason if it had ended the session for good. */

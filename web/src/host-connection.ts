@@ -11,6 +11,13 @@ const SIMULCAST_LINES = /^a=(rid|simulcast):.*\r\n/gm;
 const BUNDLE_LINE = /^a=group:BUNDLE .*/m;
 const MID_LINE = /^a=mid:.*/m;
 
+/** A relay's keepalive is an empty receiver report of 8 bytes, with at most 20 of SRTCP. All feedback is larger. */
+const MAX_KEEPALIVE_BYTES = 28;
+/** Feedback is missing once packets were sent at this many polls, so a host of 1 frame a second survives lost packets. */
+const MIN_UNANSWERED_COUNT = 5;
+/** On TCP, a lost segment blocks all later media until its retransmission. */
+const TCP_REPAIR_TIME_MS = 3000;
+
 const splitSections = (sdp: string) => sdp.split(/^(?=m=)/m);
 const isVideoSection = (section: string) => section.startsWith("m=video");
 const listRids = (sdp: string) => Array.from(sdp.matchAll(/^a=rid:(\S+)/gm), (match) => match[1]);
@@ -21,6 +28,30 @@ function replaceRids(section: string, rids: string[], direction: "send" | "recv"
 }
 
 export class HostConnection extends SignaledConnection {
+  #counts = { sentPacketCount: 0, receivedPacketCount: 0, receivedByteCount: 0 };
+  #unansweredCount = 0;
+  #feedbackDueTime = Infinity;
+
+  /** Keepalives show only that the path from the origin works. A browser that counts no packets takes them for feedback. */
+  protected override measureMissingFeedback(reports: any[]): number {
+    const sum = (type: string, field: string) => reports.reduce((total, report) => total + ((report.type === type && report[field]) || 0), 0);
+    const previous = this.#counts;
+    const counts = (this.#counts = {
+      sentPacketCount: sum("outbound-rtp", "packetsSent"),
+      receivedPacketCount: sum("candidate-pair", "packetsReceived"),
+      receivedByteCount: sum("candidate-pair", "bytesReceived"),
+    });
+    const packetCount = counts.receivedPacketCount - previous.receivedPacketCount;
+    if (counts.receivedByteCount - previous.receivedByteCount > packetCount * MAX_KEEPALIVE_BYTES) {
+      [this.#unansweredCount, this.#feedbackDueTime] = [0, Infinity];
+    } else if (counts.sentPacketCount > previous.sentPacketCount && ++this.#unansweredCount === MIN_UNANSWERED_COUNT) {
+      const pair = reports.find(({ type, nominated }) => type === "candidate-pair" && nominated);
+      const isTcp = reports.find(({ id }) => id === pair?.remoteCandidateId)?.protocol === "tcp";
+      this.#feedbackDueTime = performance.now() + this.roundTripTimeMs + (isTcp ? TCP_REPAIR_TIME_MS : 0);
+    }
+    return Math.max(0, performance.now() - this.#feedbackDueTime);
+  }
+
   /** An answer activates every encoding, so this deactivates those that were inactive before it. */
   override async connect(): Promise<void> {
     const senders = this.peer.getSenders();

@@ -1,6 +1,7 @@
 /** Holds a player's pass, renews it, and chooses among its relays. */
 
 import { StatusError, isFinalError } from "./connection.js";
+import type { Gateway, GatewayList } from "./gateways.js";
 
 /** A pass is renewed at half of its lifetime, and this often at least, so that its relays are current. */
 const MAX_RENEWAL_DELAY_MS = 280_000;
@@ -11,6 +12,7 @@ const RETRY_DELAY_MS = 20_000;
 export interface PassDocument {
   version: number;
   show: string;
+  region: string;
   pass: string;
   secret: string;
   lifetime_s: number;
@@ -26,6 +28,9 @@ export interface Relay {
 
 export interface Pass {
   show: string;
+  region: string;
+  /** The gateway that has issued it. The app's own pass has none. */
+  gateway?: Gateway;
   sealed: Uint8Array;
   secret: CryptoKey;
   fingerprint: string;
@@ -40,13 +45,15 @@ function decodeBase64(text: string): Uint8Array<ArrayBuffer> {
 
 declare function BigInt(decimal: string): { toString(radix: number): string };
 
-async function parsePass(source: PassDocument | string, show: string): Promise<Pass> {
+async function parsePass(source: PassDocument | string, show: string, gateway?: Gateway): Promise<Pass> {
   const document: PassDocument = typeof source === "string" ? JSON.parse(source) : source;
   if (document.version !== 1) throw new Error(`the pass has version ${document.version}, expected 1`);
   if (document.show !== show) throw new Error(`the pass is for the show ${document.show}, expected ${show}`);
   const algorithm = { name: "HMAC", hash: "SHA-256" };
   return {
     show,
+    region: document.region,
+    gateway,
     expiry: Date.now() + 1000 * document.lifetime_s,
     sealed: decodeBase64(document.pass),
     secret: await crypto.subtle.importKey("raw", decodeBase64(document.secret), algorithm, false, ["sign"]),
@@ -66,7 +73,9 @@ export class PassStore {
 
   constructor(
     private readonly show: string,
-    private readonly requestPass: () => Promise<Response>,
+    private readonly gateways: GatewayList,
+    /** Resolves to a function that asks one gateway for a pass. */
+    private readonly prepareRequest: () => Promise<(gateway: Gateway) => Promise<Response>>,
   ) {}
 
   /** The pass, unless it has expired or names no relay. */
@@ -84,7 +93,7 @@ export class PassStore {
   async fetchPass(): Promise<void> {
     if (!isSecureContext) return; // The page has no Web Crypto API.
     try {
-      await this.setPass(await (await this.requestPass()).text());
+      this.#pass = await this.#requestPass();
       this.#unavailableDelayMs = 0;
       this.scheduleRenewal();
     } catch (error) {
@@ -111,6 +120,12 @@ export class PassStore {
     clearTimeout(this.#renewalTimer);
   }
 
+  /** Drops the pass if its region is not that of the session's `gateway`, and so has failed or is full. */
+  discardOtherPass(gateway: Gateway): void {
+    const pass = this.#pass;
+    if (pass && pass.gateway !== gateway && gateway.region && pass.region !== gateway.region) this.#pass = undefined;
+  }
+
   recordFailure(relayId: string): void {
     this.#failureTimes.set(relayId, performance.now());
   }
@@ -119,6 +134,18 @@ export class PassStore {
   pickRelay(pass: Pass): Relay {
     const getFailureTime = (relay: Relay) => this.#failureTimes.get(relay.id) ?? 0;
     return pass.relays.reduce((best, relay) => (getFailureTime(relay) < getFailureTime(best) ? relay : best));
+  }
+
+  /** Resolves to a pass that names a relay, or to undefined if a region is full and no other has answered with one. */
+  async #requestPass(): Promise<Pass | undefined> {
+    const sendRequest = await this.prepareRequest();
+    const fullRegion = new StatusError(503, "no relay of this region has room");
+    const requestFrom = async (gateway: Gateway) => {
+      const pass = await parsePass(await (await sendRequest(gateway)).text(), this.show, gateway);
+      if (pass.relays.length === 0) throw fullRegion;
+      return pass;
+    };
+    return this.gateways.send(requestFrom).catch((error: unknown) => (error === fullRegion ? undefined : Promise.reject(error)));
   }
 
   #computeRenewalDelay(): number {

@@ -6,6 +6,7 @@ import { type Connection, StatusError, isFinalError, sendRequest, sleep } from "
 import { CueScheduler } from "./cue-scheduler.js";
 import type { Cue } from "./cues.js";
 import { FrameReader } from "./frame-reader.js";
+import type { Gateway } from "./gateways.js";
 import { PassConnection } from "./pass-connection.js";
 import { StartMode, loadBrowserProfile } from "./pass-offer.js";
 import { type PassDocument, PassStore } from "./pass-store.js";
@@ -71,9 +72,7 @@ export class Player extends Client<PlayerOptions> {
   constructor(options: PlayerOptions) {
     super(options, "whep", SILENCE_TIMEOUT_MS);
     this.#output = new VideoOutput(options.video, options.onPlaybackBlocked);
-    this.#passes = new PassStore(options.show, async () =>
-      sendRequest("POST", { url: this.buildShowUrl("passes"), token: await this.getToken() }),
-    );
+    this.#passes = new PassStore(options.show, this.gateways, () => this.#prepareRequest("POST", "passes"));
     this.#presentation = new Presentation(options.video, this.clock, this.stopSignal, () => this.#cues?.update());
     if (options.onCue) this.#cues = new CueScheduler(this.#presentation, this.clock, options.onCue);
     this.#frames = new FrameReader(this.stopSignal, (frame) => {
@@ -190,6 +189,9 @@ export class Player extends Client<PlayerOptions> {
     this.#presentation.setPeer(connection.peer, this.#frames.getPeerIndex(connection.peer));
     connection.beforeClose = () => this.#output.detachPeer(connection.peer);
     this.#reporter.attachConnection(connection);
+    // Without a gateway of its region, the session plays and only its reports fail.
+    if (connection instanceof PassConnection) connection.findGateway(this.gateways).catch(() => {});
+    else this.#passes.discardOtherPass(connection.gateway!);
     // After any other way to connect, the pass is missing or may name a relay that has failed.
     const isPassCurrent = this.state === "connecting" && connection instanceof PassConnection;
     this.#passes.scheduleRenewal(isPassCurrent ? undefined : FIRST_RENEWAL_DELAY_MS);
@@ -226,9 +228,15 @@ export class Player extends Client<PlayerOptions> {
     this.#output.preparePeer(peer);
   }
 
+  /** Gets the token first, so that a slow backend does not count against a gateway. */
+  async #prepareRequest(method: string, endpoint: string): Promise<(gateway: Gateway) => Promise<Response>> {
+    const token = await this.getToken();
+    return (gateway) => sendRequest(method, { url: this.buildShowUrl(gateway, endpoint), token });
+  }
+
   async #fetchShowState(): Promise<ShowState> {
-    const response = await this.getToken()
-      .then((token) => sendRequest("GET", { url: this.buildShowUrl("state"), token }))
+    const response = await this.#prepareRequest("GET", "state")
+      .then((request) => this.gateways.send(request))
       .catch((error: unknown) => {
         // A session outlasts its token, and its URL still accepts that.
         const session = this.connection?.resource;
@@ -254,7 +262,8 @@ export class Player extends Client<PlayerOptions> {
     if (!pass || !browser) return this.#postOffer(signal);
     const relay = this.#passes.pickRelay(pass);
     const { ageMs } = this.#reporter;
-    const join = { pass, relay, browser, start, ageMs, endpoint: this.buildShowUrl("whep") };
+    const buildEndpoint = (gateway: Gateway) => this.buildShowUrl(gateway, "whep");
+    const join = { pass, relay, browser, start, ageMs, buildEndpoint, gateway: pass.gateway ?? this.gateways.preferred };
     const direct = new PassConnection(join, this.#frames.peerConfiguration);
     this.#preparePeer(direct.peer);
     try {
@@ -273,7 +282,9 @@ export class Player extends Client<PlayerOptions> {
     const directAttempt = this.establish(direct, race.signal);
     const silence = new Promise<never>((_resolve, reject) => {
       const checkSilence = () => {
-        if (direct.isWaitingForIce) direct.addTcpCandidates().then(reject, reject);
+        if (!direct.isWaitingForIce) return;
+        if (this.state === "recovering") this.gateways.startProbes(); // Two silent relays suggest a dead region.
+        direct.addTcpCandidates().then(reject, reject);
       };
       const startTimer = () => setTimeout(checkSilence, HEDGE_DELAY_MS);
       direct.peer.addEventListener("icegatheringstatechange", startTimer, { once: true });

@@ -4,6 +4,7 @@ import { Client, type ClientOptions } from "./client.js";
 import { callApp } from "./compatibility.js";
 import { type Connection, StatusError } from "./connection.js";
 import type { Cue } from "./cues.js";
+import type { Gateway } from "./gateways.js";
 import { HostConnection } from "./host-connection.js";
 import { PublisherCues } from "./publisher-cues.js";
 import { selectEncodings, splitEncodings, updateEncoders } from "./renditions.js";
@@ -74,7 +75,8 @@ export class Publisher extends Client<PublisherOptions> {
   }
 
   protected override adoptConnection(connection: Connection): void {
-    this.#renewalTimer ??= setInterval(() => this.#admitted?.renewAdmission().catch(() => {}), RENEWAL_INTERVAL_MS);
+    const renewAdmission = async (gateway: Gateway) => this.#admitted?.renewAdmission(this.buildShowUrl(gateway, "whip"));
+    this.#renewalTimer ??= setInterval(() => this.gateways.send(renewAdmission).catch(() => {}), RENEWAL_INTERVAL_MS);
     void this.#cues?.pollSession(connection);
     const { encodings, keyframeIntervalMs = DEFAULT_KEYFRAME_INTERVAL_MS } = this.options;
     const updatesPerGop = Math.max(1, Math.round(keyframeIntervalMs / ENCODER_UPDATE_INTERVAL_MS));

@@ -2,6 +2,7 @@
 
 import { requireCodecs } from "./compatibility.js";
 import { Connection, type Resource, enableStereo, sendRequest } from "./connection.js";
+import type { Gateway, GatewayList } from "./gateways.js";
 
 /**
  * A relay must answer an ICE check within MIN_ICE_TIMEOUT_MS or ICE_ROUND_TRIPS, whichever is longer. The round
@@ -28,19 +29,27 @@ export class SignaledConnection extends Connection {
   #isRestarting = false;
 
   /** Exchanges the offer for an answer. No packet goes to the relay until `connect`. A failed call may be repeated. */
-  async negotiate(endpoint: Resource, extraHeaders: Record<string, string>): Promise<void> {
+  async negotiate(gateways: GatewayList, buildEndpoint: (gateway: Gateway) => Resource, extraHeaders: Record<string, string>): Promise<void> {
     this.#offer = enableStereo(await this.peer.createOffer());
-    const startTime = performance.now();
     const headers = { ...extraHeaders, "Content-Type": "application/sdp" };
     const { sdp = "" } = this.#offer;
     requireCodecs(sdp);
-    const response = await sendRequest("POST", endpoint, headers, this.convertOffer(sdp));
+    const postOffer = async (gateway: Gateway) => {
+      const [startTime, endpoint] = [performance.now(), buildEndpoint(gateway)];
+      const response = await sendRequest("POST", endpoint, headers, this.convertOffer(sdp));
+      // Location lacks the path prefix of a reverse proxy that does not tell the gateway of it.
+      const sessionName = response.headers.get("Location")?.split("/").pop();
+      const resource = { url: new URL(`${new URL(response.url).pathname}/${sessionName}`, response.url), token: endpoint.token };
+      return { gateway, startTime, response, resource, answer: await response.text() };
+    };
+    // A session that stays after a failure expires.
+    const { gateway, startTime, response, resource, answer } = await gateways.send(postOffer, (late) => {
+      sendRequest("DELETE", late.resource).catch(() => {});
+    });
     this.admission = response.headers.get(ADMISSION_HEADER);
     this.reconnectValue = response.headers.get(RECONNECT_HEADER);
-    // Location lacks the path prefix of a reverse proxy that does not tell the gateway of it.
-    const sessionName = response.headers.get("Location")?.split("/").pop();
-    this.resource = { url: new URL(`${new URL(response.url).pathname}/${sessionName}`, response.url), token: endpoint.token };
-    this.#answer = this.convertAnswer(await response.text(), sdp);
+    [this.gateway, this.resource] = [gateway, resource];
+    this.#answer = this.convertAnswer(answer, sdp);
     this.#signalingTimeMs = performance.now() - startTime;
   }
 
@@ -54,9 +63,11 @@ export class SignaledConnection extends Connection {
     return answer;
   }
 
-  async renewAdmission(): Promise<void> {
+  /** `endpoint` is the WHIP endpoint at a gateway of any region. */
+  async renewAdmission(endpoint: URL): Promise<void> {
     if (!this.resource || !this.admission) return;
-    const response = await sendRequest("POST", this.resource, { [ADMISSION_HEADER]: this.admission });
+    const resource = { ...this.resource, url: new URL(`${endpoint}/${this.name}`) };
+    const response = await sendRequest("POST", resource, { [ADMISSION_HEADER]: this.admission });
     this.admission = response.headers.get(ADMISSION_HEADER) ?? this.admission;
   }
 

@@ -41,7 +41,8 @@ var (
 
 // Options configures a Server. Every field but Renditions and Registerer is required.
 type Options struct {
-	GatewayURL   string
+	// GatewayURLs are in order of preference.
+	GatewayURLs  []string
 	FFmpegPath   string
 	MaxShowCount int
 	Renditions   Renditions
@@ -171,21 +172,19 @@ func (s *Server) serveHost(ctx context.Context, streamKey string, host hostConne
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 
-	endpointURL := signaling.BuildEndpointURL(s.options.GatewayURL, feed.show, signaling.WHIP)
-	if feed.isStandby {
-		endpointURL += "?standby=true"
-	}
+	endpointURLs := signaling.BuildPublisherURLs(s.options.GatewayURLs, feed.show, feed.isStandby)
 	queues := make(renditionQueues, len(s.options.Renditions))
 	startTime := time.Now()
 	connection := &feedConnection{stop, func() time.Duration { return queues.measureSilence(startTime) }}
 	accepted := make(chan struct{})
 	tasks.Go(func() {
 		stop(publisher.Publish(ctx, publisher.Options{
-			URL:        endpointURL,
-			Token:      token,
-			Sources:    queues.listSources(),
-			OnAccepted: sync.OnceFunc(func() { close(accepted) }),
-			Logger:     logger,
+			URL:          endpointURLs[0],
+			FallbackURLs: endpointURLs[1:],
+			Token:        token,
+			Sources:      queues.listSources(),
+			OnAccepted:   sync.OnceFunc(func() { close(accepted) }),
+			Logger:       logger,
 		}))
 	})
 	select {

@@ -69,6 +69,8 @@ type Region struct {
 	Entries []string `yaml:"entries"`
 	// Peers are the node RPC addresses of the relays that other regions contact.
 	Peers []string `yaml:"peers"`
+	// Gateways are the public base URLs to which the browser pages fail over.
+	Gateways []string `yaml:"gateways,omitempty"`
 }
 
 // Gossip configures membership for relays and gateways.

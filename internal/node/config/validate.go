@@ -107,6 +107,7 @@ func (c *Config) validateRegions(v *validator, role Role) {
 		isListed[region.Name] = true
 		v.checkHostPorts(key+".entries", region.Entries)
 		v.checkHostPorts(key+".peers", region.Peers)
+		v.checkGatewayURLs(key+".gateways", region.Gateways)
 		v.require(role != RoleGateway || len(region.Entries) > 0, "%s.entries is required: the media addresses of some relays of region %q", key, region.Name)
 		v.require(region.Name == c.Node.Region || len(region.Peers) > 0, "%s.peers is required: the node RPC addresses of some relays of region %q", key, region.Name)
 	}

@@ -22,7 +22,7 @@ func (e *environment) startIngest(ctx context.Context, tasks *sync.WaitGroup) er
 	}
 	e.rtmpURL = "rtmp://" + listener.Addr().String() + "/live"
 	server := bridge.NewServer(bridge.Options{
-		GatewayURL: e.cluster.GetGatewayURL(), FFmpegPath: ffmpegPath, MaxShowCount: runtime.NumCPU(), Logger: e.Logger,
+		GatewayURLs: []string{e.cluster.GetGatewayURL()}, FFmpegPath: ffmpegPath, MaxShowCount: runtime.NumCPU(), Logger: e.Logger,
 	})
 	tasks.Go(func() {
 		if err := server.ServeRTMP(ctx, listener); err != nil {

@@ -15,12 +15,13 @@ import (
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
-// admittingGateway issues the time as the admission. It renews only during one minute in 30.
+// admittingGateway issues the time as the admission. It renews only during one minute in 30, and only as other.invalid.
 type admittingGateway struct{ admission string }
 
 func (g *admittingGateway) RoundTrip(request *http.Request) (*http.Response, error) {
 	response := httptest.NewRecorder()
-	if request.Header.Get(signaling.AdmissionHeader) != g.admission || time.Now().UTC().Minute()%30 != 0 {
+	if request.Header.Get(signaling.AdmissionHeader) != g.admission || time.Now().UTC().Minute()%30 != 0 ||
+		g.admission != "" && request.URL.String() != "http://other.invalid/whip/session" {
 		response.WriteHeader(http.StatusServiceUnavailable)
 		return response.Result(), nil
 	}
@@ -48,7 +49,7 @@ func TestAdmissionStaysValidAlthoughMostRenewalsFail(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 5*signaling.AdmissionLifetime)
 		defer cancel()
-		keepAdmissionValid(ctx, session, slog.New(slog.DiscardHandler))
+		keepAdmissionValid(ctx, session, []string{"http://other.invalid/whip?standby=true"}, slog.New(slog.DiscardHandler))
 		renewalTime, err := time.Parse(time.RFC3339, session.Admission)
 		if age := time.Since(renewalTime); err != nil || age >= signaling.AdmissionLifetime {
 			t.Errorf("the admission's age is %v (error %v), expected less than its lifetime", age, err)

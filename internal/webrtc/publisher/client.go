@@ -28,7 +28,12 @@ const (
 	defaultSilenceTimeout = time.Second
 	// handshakeSilenceTimeout applies until DTLS completes. It allows for its 1 s retransmission timer.
 	handshakeSilenceTimeout = 4 * time.Second
-	maxLayerCount           = int(media.LastVideoTrack - media.FirstVideoTrack + 1)
+	// With several gateways, probes start probeLead before the silence timeout expires, but at most once per
+	// minProbeInterval. The timeout expires lostGatewayLead early if the session's gateway is lost too.
+	probeLead        = 700 * time.Millisecond
+	lostGatewayLead  = 400 * time.Millisecond
+	minProbeInterval = 10 * time.Second
+	maxLayerCount    = int(media.LastVideoTrack - media.FirstVideoTrack + 1)
 )
 
 var (
@@ -44,8 +49,8 @@ var (
 type Options struct {
 	// URL is the endpoint of any WHIP server, and Token its bearer token.
 	URL, Token string
-	// FallbackURLs are the same show's endpoints at other gateways, in order of preference. Each connection uses them
-	// only while those before them do not answer.
+	// FallbackURLs are the same show's endpoints at other gateways, in order of preference. Each connection uses the
+	// first one that answers and whose region has a relay for it.
 	FallbackURLs []string
 	// HTTPClient is optional. Without it, each request has a connection of its own.
 	HTTPClient *http.Client
@@ -73,6 +78,7 @@ type Options struct {
 	admission string
 	// rejectsFallback ends a session with signaling.Session.IsFallback at its first datagram.
 	rejectsFallback bool
+	failover        failoverState
 }
 
 // Client is one WHIP connection, and a udpio.Machine. To end it, call Close and then Delete. Close with
@@ -83,6 +89,11 @@ type Client struct {
 	layers         *layerSet
 	silenceTimeout time.Duration
 	silence        silenceDetector
+	// gatewayIndex is that of the session's gateway in Options.listURLs.
+	gatewayIndex int
+	// probes began at probeTime, and is nil once the server has answered.
+	probes    *probeRound
+	probeTime time.Time
 	// nextPollTime is the deadline that Poll has returned last.
 	nextPollTime time.Time
 	// roundTripTime is the time from createTime to the first datagram. lastSendTime is that of the latest media.
@@ -101,14 +112,15 @@ func Connect(ctx context.Context, options Options) (*Client, error) {
 	if len(options.Sources) == 0 || len(options.Sources) > maxLayerCount {
 		return nil, fmt.Errorf("%w: %d layers, expected 1 to %d", ErrInvalidOptions, len(options.Sources), maxLayerCount)
 	}
-	session, err := postOffer(ctx, options.listURLs(), signaling.ClientOptions{
+	result := postOffer(ctx, options.listURLs(), options.failover, signaling.ClientOptions{
 		Protocol: signaling.WHIP, Token: options.Token, Admission: options.admission,
 		HTTPClient: options.HTTPClient, Parameters: buildOffer(options),
 	})
-	if err != nil {
-		return nil, err
+	if result.err != nil {
+		return nil, result.err
 	}
-	client := &Client{session: session, layers: &layerSet{options: options, parameters: session.Parameters}}
+	session := result.session
+	client := &Client{session: session, gatewayIndex: result.gatewayIndex, layers: &layerSet{options: options, parameters: session.Parameters}}
 	if session.Parameters.Video.TransportCC && session.Parameters.Extensions.TransportCC != 0 {
 		client.silenceTimeout = cmp.Or(options.SilenceTimeout, defaultSilenceTimeout)
 	}
@@ -151,6 +163,7 @@ func (c *Client) HandleDatagram(now time.Time, path udpio.Path, datagram []byte)
 	c.Peer.HandleDatagram(now, path, datagram)
 	if !c.hasStarted() || c.GetStatistics().FeedbackCount > feedbackCount {
 		c.silence.recordAnswer()
+		c.probes = nil
 	} else {
 		c.silence.recordInput()
 		c.silence.isTCP = path.TCP
@@ -159,7 +172,7 @@ func (c *Client) HandleDatagram(now time.Time, path udpio.Path, datagram []byte)
 
 // Poll implements udpio.Machine.
 func (c *Client) Poll(now time.Time, output udpio.Output) time.Time {
-	if c.silence.hasExpired(now, c.nextPollTime) && c.Err() == nil {
+	if (c.silence.hasExpired(now, c.nextPollTime) || c.hasLostOriginAndGateway(now)) && c.Err() == nil {
 		c.err = ErrOriginSilent
 		c.Close(now, output)
 	}
@@ -178,8 +191,27 @@ func (c *Client) Poll(now time.Time, output udpio.Output) time.Time {
 		c.silence.recordSend(now, c.silenceTimeout+min(c.roundTripTime, now.Sub(c.lastSendTime)))
 		c.lastSendTime = now
 	}
-	c.nextPollTime = transport.PickEarlier(deadline, c.silence.deadline)
+	c.nextPollTime = transport.PickEarlier(transport.PickEarlier(deadline, c.silence.deadline), c.probeDuringSilence(now))
 	return c.nextPollTime
+}
+
+// probeDuringSilence lets the next offer skip the dead gateways. It returns when to call it again, or the zero time.
+func (c *Client) probeDuringSilence(now time.Time) time.Time {
+	options, startTime := &c.layers.options, c.silence.deadline.Add(-probeLead)
+	if len(options.FallbackURLs) == 0 || c.silence.deadline.IsZero() || now.Sub(c.probeTime) < minProbeInterval {
+		return time.Time{}
+	}
+	if now.Before(startTime) {
+		return startTime
+	}
+	c.probes, c.probeTime = startProbes(options.listURLs(), options.HTTPClient), now
+	return time.Time{}
+}
+
+// hasLostOriginAndGateway reports the death of a zone or region: both are silent, and the publisher's network works.
+func (c *Client) hasLostOriginAndGateway(now time.Time) bool {
+	return c.probes != nil && !c.silence.deadline.IsZero() && !c.silence.hasInput &&
+		c.silence.deadline.Sub(now) <= lostGatewayLead && c.probes.isGatewayLost(c.gatewayIndex)
 }
 
 // hasStarted reports whether the connection has sent media.

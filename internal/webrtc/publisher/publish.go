@@ -79,7 +79,7 @@ func runConnection(ctx context.Context, options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	options.Logger.Info("WHIP session created", "origin", client.session.PeerConfig.RemoteCandidates[0].Remote)
+	options.Logger.Info("WHIP session created", "origin", client.session.PeerConfig.RemoteCandidates[0].Remote, "region", client.session.Region)
 	if options.OnAccepted != nil {
 		options.OnAccepted()
 	}
@@ -87,7 +87,7 @@ func runConnection(ctx context.Context, options Options) (*Client, error) {
 	defer renewal.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	renewal.Go(func() { keepAdmissionValid(ctx, client.session, options.Logger) })
+	renewal.Go(func() { keepAdmissionValid(ctx, client.session, options.listURLs(), options.Logger) })
 	err = udpio.Drive(ctx, conn, client)
 	client.Close(time.Now(), conn)
 	conn.Flush()

@@ -36,6 +36,9 @@ type Reconnection struct {
 	avoidedNames []string
 	// hasRejectedFallback is true from errNetworkWorks until the next stable session.
 	hasRejectedFallback bool
+	// failureCount counts the sessions that have failed since the last stable one, which is included.
+	failureCount int
+	failover     failoverState
 }
 
 // shouldRejectFallback reports whether avoidedNames, for which a gateway offers the standby's relay, may result from the
@@ -52,6 +55,7 @@ func (r *Reconnection) PrepareOptions(options Options) Options {
 	}
 	options.URL, options.FallbackURLs = urls[0], urls[1:]
 	options.admission, options.rejectsFallback = r.admission, r.shouldRejectFallback()
+	options.failover, r.failover.probes = r.failover, nil
 	return options
 }
 
@@ -72,11 +76,13 @@ func (r *Reconnection) PlanRetry(err error) (delay time.Duration, isRetryable bo
 func (r *Reconnection) RecordSession(client *Client, duration time.Duration, hasFailed bool) {
 	isStable := duration >= stableDuration
 	r.hasSession, r.admission = true, cmp.Or(client.session.Admission, r.admission)
+	r.failover.probes, r.failover.isReconnection = client.probes, true
 	if r.nextDelay = max(r.nextDelay, minRetryDelay); isStable {
 		r.nextDelay = 0
 	}
 	if errors.Is(client.err, errNetworkWorks) {
 		r.avoidedNames, r.hasRejectedFallback = r.avoidedNames[:1], true
+		r.failureCount, r.failover.avoidedRegions = 1, nil
 		return
 	}
 	if client.hasStarted() {
@@ -84,12 +90,22 @@ func (r *Reconnection) RecordSession(client *Client, duration time.Duration, has
 	}
 	if isStable && client.hasStarted() {
 		r.avoidedNames, r.hasRejectedFallback = nil, false
+		r.failureCount, r.failover.avoidedRegions = 0, nil
 	}
 	// Other WHIP servers issue no admission.
 	if sessionURL, err := url.Parse(client.session.URL); err == nil && hasFailed && client.session.Admission != "" {
 		r.avoidedNames = slices.Insert(r.avoidedNames, 0, path.Base(sessionURL.Path))
 		r.avoidedNames = r.avoidedNames[:min(len(r.avoidedNames), maxAvoidedCount)]
+		if r.failureCount++; r.failureCount%maxAvoidedCount == 0 {
+			r.avoidRegion(client.session.Region)
+		}
 	}
+}
+
+// avoidRegion tries region last. Its gateway answers, but the publisher does not reach its relays.
+func (r *Reconnection) avoidRegion(region string) {
+	others := slices.DeleteFunc(slices.Clone(r.failover.avoidedRegions), func(other string) bool { return other == region })
+	r.failover.avoidedRegions = append(others, region)
 }
 
 // buildURL adds the parameters of the next offer to endpointURL.

@@ -27,6 +27,9 @@ const AdmissionHeader = "Liverelay-Admission"
 // FallbackHeader is "true" in the answer to a WHIP offer if the host may share its relay with its standby, or the reverse.
 const FallbackHeader = "Liverelay-Fallback"
 
+// RegionHeader names the gateway's region in each of its responses.
+const RegionHeader = "Liverelay-Region"
+
 // CheckpointSeparator precedes each field of the checkpoint in a value of ReconnectHeader. Gateways that know no
 // checkpoint send it to the relay as part of the session's key.
 const CheckpointSeparator = "~"
@@ -45,6 +48,18 @@ const AdmissionLifetime = time.Hour
 // BuildEndpointURL returns the WHIP or WHEP endpoint of a show on a liverelay gateway.
 func BuildEndpointURL(gatewayURL, show string, protocol Protocol) string {
 	return strings.TrimRight(gatewayURL, "/") + "/v1/shows/" + url.PathEscape(show) + "/" + string(protocol)
+}
+
+// BuildPublisherURLs returns the WHIP endpoint of a show on each gateway.
+func BuildPublisherURLs(gatewayURLs []string, show string, isStandby bool) (endpointURLs []string) {
+	for _, gatewayURL := range gatewayURLs {
+		endpointURL := BuildEndpointURL(gatewayURL, show, WHIP)
+		if isStandby {
+			endpointURL += "?standby=true"
+		}
+		endpointURLs = append(endpointURLs, endpointURL)
+	}
+	return endpointURLs
 }
 
 // StatusError is an HTTP response whose status is not 2xx.
@@ -89,7 +104,11 @@ type Session struct {
 	Reconnect string
 	// IsFallback is the value of FallbackHeader.
 	IsFallback bool
-	options    ClientOptions
+	// Region is the value of RegionHeader, or empty.
+	Region string
+	// HTTPClient sends the session's further requests. It starts as that of ClientOptions.
+	HTTPClient *http.Client
+	token      string
 }
 
 // Connect posts an offer and parses the answer. A refusal wraps *StatusError.
@@ -100,13 +119,13 @@ func Connect(ctx context.Context, options ClientOptions) (session *Session, err 
 		}
 	}
 	local := Transport{Credentials: peer.GenerateCredentials(), Fingerprint: peer.GetFingerprint(options.Certificate)}
-	session = &Session{URL: options.URL, options: options}
+	session = &Session{HTTPClient: options.HTTPClient, token: options.Token}
 	header := http.Header{"Content-Type": {SDPMediaType}}
 	if options.Admission != "" {
 		header.Set(AdmissionHeader, options.Admission)
 	}
 	offer := BuildOffer(options.Protocol, local, options.Parameters)
-	response, body, err := session.sendRequest(ctx, http.MethodPost, header, offer)
+	response, body, err := session.sendRequest(ctx, http.MethodPost, options.URL, header, offer)
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +138,7 @@ func Connect(ctx context.Context, options ClientOptions) (session *Session, err 
 		location.Path = response.Request.URL.Path + "/" + name
 	}
 	session.URL, session.Admission = location.String(), response.Header.Get(AdmissionHeader)
-	session.Reconnect = response.Header.Get(ReconnectHeader)
+	session.Reconnect, session.Region = response.Header.Get(ReconnectHeader), response.Header.Get(RegionHeader)
 	session.IsFallback = response.Header.Get(FallbackHeader) == "true"
 	answer, err := parseAnswer(body, options.Protocol, options.Parameters)
 	if err != nil {
@@ -138,7 +157,7 @@ func Connect(ctx context.Context, options ClientOptions) (session *Session, err 
 func (s *Session) RestartICE(ctx context.Context) (local, remote peer.Credentials, err error) {
 	local = peer.GenerateCredentials()
 	request := Fragment{mid: cmp.Or(s.Parameters.Audio.MID, s.Parameters.Video.MID)}.BuildRestart(Transport{Credentials: local})
-	_, body, err := s.sendRequest(ctx, http.MethodPatch, http.Header{"Content-Type": {FragmentMediaType}, "If-Match": {"*"}}, request)
+	_, body, err := s.sendRequest(ctx, http.MethodPatch, s.URL, http.Header{"Content-Type": {FragmentMediaType}, "If-Match": {"*"}}, request)
 	if err != nil {
 		return local, remote, err
 	}
@@ -149,9 +168,10 @@ func (s *Session) RestartICE(ctx context.Context) (local, remote peer.Credential
 	return local, fragment.Credentials, nil
 }
 
-// RenewAdmission replaces Admission with one that lasts for AdmissionLifetime from now.
-func (s *Session) RenewAdmission(ctx context.Context) error {
-	response, _, err := s.sendRequest(ctx, http.MethodPost, http.Header{AdmissionHeader: {s.Admission}}, "")
+// RenewAdmission replaces Admission with one that lasts for AdmissionLifetime from now. sessionURL is URL, or its
+// counterpart at a gateway of any region.
+func (s *Session) RenewAdmission(ctx context.Context, sessionURL string) error {
+	response, _, err := s.sendRequest(ctx, http.MethodPost, sessionURL, http.Header{AdmissionHeader: {s.Admission}}, "")
 	if err == nil {
 		s.Admission = cmp.Or(response.Header.Get(AdmissionHeader), s.Admission)
 	}
@@ -160,24 +180,24 @@ func (s *Session) RenewAdmission(ctx context.Context) error {
 
 // Delete ends the session.
 func (s *Session) Delete(ctx context.Context) error {
-	_, _, err := s.sendRequest(ctx, http.MethodDelete, http.Header{}, "")
+	_, _, err := s.sendRequest(ctx, http.MethodDelete, s.URL, http.Header{}, "")
 	return err
 }
 
-func (s *Session) sendRequest(ctx context.Context, method string, header http.Header, body string) (*http.Response, string, error) {
+func (s *Session) sendRequest(ctx context.Context, method, requestURL string, header http.Header, body string) (*http.Response, string, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, s.URL, strings.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, requestURL, strings.NewReader(body))
 	if err != nil {
 		return nil, "", err
 	}
 	request.Header = header
 	// A kept connection may have died with its gateway, and a timeout would not close it.
-	request.Close = s.options.HTTPClient == nil
-	if s.options.Token != "" {
-		header.Set("Authorization", "Bearer "+s.options.Token)
+	request.Close = s.HTTPClient == nil
+	if s.token != "" {
+		header.Set("Authorization", "Bearer "+s.token)
 	}
-	response, err := cmp.Or(s.options.HTTPClient, http.DefaultClient).Do(request)
+	response, err := cmp.Or(s.HTTPClient, http.DefaultClient).Do(request)
 	if err != nil {
 		return nil, "", err
 	}

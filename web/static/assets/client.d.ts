@@ -1,5 +1,6 @@
 /** Connection supervision that the player and the publisher share. */
 import { type Connection } from "./connection.js";
+import { type Gateway, GatewayList } from "./gateways.js";
 import { RelayClock } from "./relay-clock.js";
 import type { SignaledConnection } from "./signaled-connection.js";
 import { type TokenOption } from "./token-source.js";
@@ -7,8 +8,8 @@ import { type TokenOption } from "./token-source.js";
 export declare const POLL_INTERVAL_MS = 60;
 export type State = "idle" | "connecting" | "connected" | "recovering" | "stopped";
 export interface ClientOptions {
-    /** The gateway's base URL, such as `https://live.example.com`. */
-    gateway: string;
+    /** The gateway's base URL, such as `https://live.example.com`, or those of several regions, the nearest first. */
+    gateway: string | string[];
     show: string;
     /** A session token, or a function that returns an unexpired one for each new session. */
     token: TokenOption;
@@ -30,6 +31,7 @@ export declare abstract class Client<Options extends ClientOptions> {
     private readonly silenceTimeoutMs;
     /** Aborts at `stop`. */
     protected readonly stopSignal: AbortSignal;
+    protected readonly gateways: GatewayList;
     protected readonly clock: RelayClock;
     /** The latest session that connected or timed out. The next offer avoids its relay. */
     protected previousSession: string;
@@ -63,8 +65,8 @@ export declare abstract class Client<Options extends ClientOptions> {
     notifyNetworkChange(): void;
     /** Describes the largest video stream of the current session. */
     getStatistics(): Promise<Statistics>;
-    /** Returns the URL of one of the show's endpoints at the gateway. */
-    protected buildShowUrl(endpoint: string): URL;
+    /** Returns the URL of one of the show's endpoints. */
+    protected buildShowUrl(gateway: Gateway, endpoint: string): URL;
     protected getToken(): Promise<string>;
     /** Posts an offer, with `parameters` in the query, for a relay other than the previous one. */
     protected negotiate(parameters?: Record<string, string>, headers?: Record<string, string>): Promise<SignaledConnection>;

@@ -10,9 +10,10 @@ var __classPrivateFieldSet = (this && this.__classPrivateFieldSet) || function (
     if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot write private member to an object whose class did not declare it");
     return (kind === "a" ? f.call(receiver, value) : f ? f.value = value : state.set(receiver, value)), value;
 };
-var _Client_instances, _Client_tokens, _Client_state, _Client_hasReportedError, _Client_lifetime, _Client_attempt, _Client_restartTime, _Client_iceTimeoutCount, _Client_connectTime, _Client_shortSessionDelayMs, _Client_unusedConnection, _Client_closedConnection, _Client_earlierFailures, _Client_setState, _Client_disconnect, _Client_handlePageHide, _Client_restartAttempt, _Client_replaceConnection, _Client_deletePrevious, _Client_endAttempt, _Client_monitorConnection;
+var _Client_instances, _Client_tokens, _Client_state, _Client_hasReportedError, _Client_lifetime, _Client_attempt, _Client_restartTime, _Client_iceTimeoutCount, _Client_connectTime, _Client_shortSessionDelayMs, _Client_unusedConnection, _Client_closedConnection, _Client_earlierFailures, _Client_setState, _Client_disconnect, _Client_handlePageHide, _Client_restartAttempt, _Client_replaceConnection, _Client_deletePrevious, _Client_endAttempt, _Client_checkSilence, _Client_monitorConnection;
 import { addListener, callApp, throwIfAborted } from "./compatibility.js";
 import { StatusError, isFinalError, sleep } from "./connection.js";
+import { GatewayList } from "./gateways.js";
 import { addNat64Candidates } from "./nat64.js";
 import { RelayClock } from "./relay-clock.js";
 import { TokenSource } from "./token-source.js";
@@ -36,6 +37,12 @@ const MIN_EVICTION_DELAY_MS = 2500;
 const MOVE_CLOSE_DELAY_MS = 300;
 /** The first sender report follows the first media. */
 const SENDER_REPORT_TIMEOUT_MS = 1000;
+/** A silence of this length starts the probes of the gateways, unless it has already started a new session. */
+const PROBE_SILENCE_MS = 400;
+/** A silence of this length is a fault if the session's gateway is lost too, as in the death of a zone or a region. */
+const LOST_GATEWAY_SILENCE_MS = 600;
+/** After this many ICE timeouts in a row, the next offer goes to another region. */
+const REGION_ICE_TIMEOUT_COUNT = 2;
 const increaseDelay = (delayMs) => Math.min(Math.max(2 * delayMs, MIN_RETRY_DELAY_MS), MAX_RETRY_DELAY_MS);
 export class Client {
     /** An idle relay sends a keepalive every 100 ms, so `silenceTimeoutMs` without input means a fault. */
@@ -67,6 +74,7 @@ export class Client {
         /** The sessions that have failed before previousSession, latest first. A gateway ranks a host's origins in a fixed order. */
         _Client_earlierFailures.set(this, []);
         __classPrivateFieldSet(this, _Client_tokens, new TokenSource(options), "f");
+        this.gateways = new GatewayList(options.gateway);
     }
     /** Reports whether `peer` has all that `addTransceivers` would add now. Otherwise a new session replaces its own. */
     hasAllTransceivers(_peer) {
@@ -124,6 +132,7 @@ export class Client {
     notifyNetworkChange() {
         var _a, _b;
         __classPrivateFieldSet(this, _Client_restartTime, performance.now(), "f");
+        this.gateways.discardProbes();
         // After a failed restart, silence leads to a new session.
         (_a = this.connection) === null || _a === void 0 ? void 0 : _a.followNetworkChange().catch(() => (__classPrivateFieldSet(this, _Client_restartTime, -Infinity, "f")));
         // The candidates of a running attempt belong to the previous network.
@@ -148,10 +157,9 @@ export class Client {
         }
         return statistics;
     }
-    /** Returns the URL of one of the show's endpoints at the gateway. */
-    buildShowUrl(endpoint) {
-        const { gateway, show } = this.options;
-        return new URL(`${gateway.replace(/\/+$/, "")}/v1/shows/${encodeURIComponent(show)}/${endpoint}`, location.href);
+    /** Returns the URL of one of the show's endpoints. */
+    buildShowUrl(gateway, endpoint) {
+        return gateway.buildUrl(`shows/${encodeURIComponent(this.options.show)}/${endpoint}`);
     }
     getToken() {
         return __classPrivateFieldGet(this, _Client_tokens, "f").getToken();
@@ -159,13 +167,12 @@ export class Client {
     /** Posts an offer, with `parameters` in the query, for a relay other than the previous one. */
     async negotiate(parameters = {}, headers = {}) {
         var _a;
-        const url = this.buildShowUrl(this.protocol);
-        url.search = String(new URLSearchParams(parameters));
+        const query = new URLSearchParams(parameters);
         if (this.previousSession)
-            url.searchParams.set("avoid", this.previousSession);
+            query.set("avoid", this.previousSession);
         if (this.protocol === "whip")
             for (const name of __classPrivateFieldGet(this, _Client_earlierFailures, "f"))
-                url.searchParams.append("avoid", name);
+                query.append("avoid", name);
         if (__classPrivateFieldGet(this, _Client_unusedConnection, "f") && !this.hasAllTransceivers(__classPrivateFieldGet(this, _Client_unusedConnection, "f").peer)) {
             void __classPrivateFieldGet(this, _Client_unusedConnection, "f").close();
             __classPrivateFieldSet(this, _Client_unusedConnection, undefined, "f");
@@ -177,7 +184,9 @@ export class Client {
             if (connection.peer.getTransceivers().length === 0)
                 this.addTransceivers(connection.peer);
             hasTransceivers = true;
-            await connection.negotiate({ url, token: await this.getToken() }, headers);
+            const token = await this.getToken();
+            const buildUrl = (gateway) => Object.assign(this.buildShowUrl(gateway, this.protocol), { search: String(query) });
+            await connection.negotiate(this.gateways, (gateway) => ({ url: buildUrl(gateway), token }), headers);
             return connection;
         }
         catch (error) {
@@ -207,7 +216,10 @@ export class Client {
                     var _a;
                     if (!connection.isWaitingForIce)
                         return;
-                    __classPrivateFieldSet(this, _Client_iceTimeoutCount, (_a = __classPrivateFieldGet(this, _Client_iceTimeoutCount, "f"), _a++, _a), "f");
+                    if (__classPrivateFieldSet(this, _Client_iceTimeoutCount, (_a = __classPrivateFieldGet(this, _Client_iceTimeoutCount, "f"), ++_a), "f") % REGION_ICE_TIMEOUT_COUNT === 0)
+                        this.gateways.avoidRegion(connection.gateway);
+                    else
+                        this.gateways.startProbes();
                     if (this.previousSession)
                         __classPrivateFieldSet(this, _Client_earlierFailures, [this.previousSession, ...__classPrivateFieldGet(this, _Client_earlierFailures, "f").slice(0, 1)], "f");
                     this.previousSession = connection.name;
@@ -307,12 +319,22 @@ async function _Client_deletePrevious(previous) {
         this.stop(finalError);
 }, _Client_endAttempt = function _Client_endAttempt() {
     var _a;
+    if (__classPrivateFieldGet(this, _Client_attempt, "f"))
+        this.gateways.discardProbes();
     (_a = __classPrivateFieldGet(this, _Client_attempt, "f")) === null || _a === void 0 ? void 0 : _a.abort();
     __classPrivateFieldSet(this, _Client_attempt, undefined, "f");
     __classPrivateFieldSet(this, _Client_iceTimeoutCount, 0, "f");
     __classPrivateFieldSet(this, _Client_earlierFailures, [], "f");
     // The app must learn that an error is over, also if the state has stayed the same.
     __classPrivateFieldGet(this, _Client_instances, "m", _Client_setState).call(this, "connected", undefined, __classPrivateFieldGet(this, _Client_hasReportedError, "f"));
+}, _Client_checkSilence = function _Client_checkSilence(connection, silenceMs) {
+    // A restart gets twice the timeout, because it includes an HTTP exchange.
+    const elapsedMs = Math.min(silenceMs, (performance.now() - __classPrivateFieldGet(this, _Client_restartTime, "f")) / 2);
+    if (elapsedMs >= this.silenceTimeoutMs)
+        return true;
+    if (elapsedMs >= PROBE_SILENCE_MS)
+        this.gateways.startProbes();
+    return elapsedMs >= LOST_GATEWAY_SILENCE_MS && this.gateways.isLost(connection.gateway);
 }, _Client_monitorConnection = async function _Client_monitorConnection() {
     var _a;
     for (; !__classPrivateFieldGet(this, _Client_lifetime, "f").signal.aborted; await sleep(POLL_INTERVAL_MS)) {
@@ -321,7 +343,7 @@ async function _Client_deletePrevious(previous) {
         if (connection === null || connection === void 0 ? void 0 : connection.clockReading)
             this.clock.addReading(connection.clockReading);
         if (connection && performance.now() - __classPrivateFieldGet(this, _Client_connectTime, "f") > SENDER_REPORT_TIMEOUT_MS) {
-            this.clock.refresh(this.buildShowUrl("../../time")).catch(() => { }); // A later poll asks again.
+            this.clock.refresh(connection.gateway.buildUrl("time")).catch(() => { }); // A later poll asks again.
         }
         this.handlePoll();
         if (!connection || connection !== this.connection)
@@ -346,8 +368,8 @@ async function _Client_deletePrevious(previous) {
             __classPrivateFieldGet(this, _Client_instances, "m", _Client_setState).call(this, "connected");
             continue;
         }
-        else if (Math.min(silenceMs, (performance.now() - __classPrivateFieldGet(this, _Client_restartTime, "f")) / 2) < this.silenceTimeoutMs) {
-            continue; // A restart gets twice the timeout, because it includes an HTTP exchange.
+        else if (!__classPrivateFieldGet(this, _Client_instances, "m", _Client_checkSilence).call(this, connection, silenceMs)) {
+            continue;
         }
         // Only media carries a request to move. Without media, a close is that request, and the move may still succeed.
         if (this.connection || this.hasMedia())

@@ -1,4 +1,5 @@
 /** One session at a relay: an RTCPeerConnection and its HTTP resource. */
+import type { Gateway } from "./gateways.js";
 import type { ClockReading } from "./relay-clock.js";
 /** An HTTP response whose status is not 2xx. */
 export declare class StatusError extends Error {
@@ -48,6 +49,8 @@ export declare abstract class Connection {
     beforeClose?: () => void;
     /** The session's resource, once it is known. */
     resource?: Resource;
+    /** The gateway of `resource`. */
+    gateway?: Gateway;
     /** True once a DELETE has got an answer from the relay, or from a gateway that no longer knows the relay. */
     isDeleted: boolean;
     constructor(configuration?: RTCConfiguration);
@@ -65,8 +68,10 @@ export declare abstract class Connection {
     get isClosedByRelay(): boolean;
     /** True if the relay is draining, and will close the session in a few seconds. */
     get isAskedToMove(): boolean;
-    /** Returns the time since a call last saw new input, in milliseconds. */
+    /** Returns the time since a call last saw new input, or feedback to a publisher's media, in milliseconds. */
     measureSilence(): Promise<number>;
+    /** Returns how long the relay has acknowledged nothing that it was sent, less any time that a repair may take. */
+    protected measureMissingFeedback(_reports: any[]): number;
     /** Ends the session. Resolves to the relay's reason if it had ended the session for good. */
     close(): Promise<StatusError | undefined>;
     /**

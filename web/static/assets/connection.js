@@ -88,7 +88,7 @@ export class Connection {
         const sources = this.peer.getReceivers().flatMap((receiver) => receiver.getContributingSources());
         return sources.some(({ source }) => source === MOVE_CSRC);
     }
-    /** Returns the time since a call last saw new input, in milliseconds. */
+    /** Returns the time since a call last saw new input, or feedback to a publisher's media, in milliseconds. */
     async measureSilence() {
         var _a, _b, _c;
         const sampleTime = performance.now();
@@ -118,7 +118,11 @@ export class Connection {
         if (receivedBytes > __classPrivateFieldGet(this, _Connection_receivedBytes, "f") || __classPrivateFieldGet(this, _Connection_lastInputTime, "f") === 0)
             __classPrivateFieldSet(this, _Connection_lastInputTime, performance.now(), "f");
         __classPrivateFieldSet(this, _Connection_receivedBytes, receivedBytes, "f");
-        return Math.max(0, sampleTime - __classPrivateFieldGet(this, _Connection_lastInputTime, "f"));
+        return Math.max(0, sampleTime - __classPrivateFieldGet(this, _Connection_lastInputTime, "f"), this.measureMissingFeedback(reports));
+    }
+    /** Returns how long the relay has acknowledged nothing that it was sent, less any time that a repair may take. */
+    measureMissingFeedback(_reports) {
+        return 0;
     }
     /** Ends the session. Resolves to the relay's reason if it had ended the session for good. */
     async close() {

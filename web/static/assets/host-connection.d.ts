@@ -5,6 +5,8 @@
 import { SignaledConnection } from "./signaled-connection.js";
 export declare class HostConnection extends SignaledConnection {
     #private;
+    /** Keepalives show only that the path from the origin works. A browser that counts no packets takes them for feedback. */
+    protected measureMissingFeedback(reports: any[]): number;
     /** An answer activates every encoding, so this deactivates those that were inactive before it. */
     connect(): Promise<void>;
     /** Moves the RIDs of the further video sections, which are the last sections, to the first. */

@@ -1,5 +1,6 @@
 /** The form, status line and statistics that both pages share. */
 import { isFinalError } from "./connection.js";
+import { FALLBACK_GATEWAYS } from "./fallback-gateways.js";
 import { describeError, isShowEnd } from "./messages.js";
 export const STATISTICS_INTERVAL_MS = 1000;
 const STATE_LABELS = { idle: "Ready", connecting: "Connecting", connected: "Connected", recovering: "Reconnecting", stopped: "Stopped" };
@@ -60,7 +61,8 @@ export function runPage(parameters, createClient) {
         const [show, token] = [getInput("show").value.trim(), getInput("token").value.trim()];
         setText("title", show);
         try {
-            const created = await createClient({ gateway: String(new URL("..", location.href)), show, token, onStateChange }, signal);
+            const gateway = [String(new URL("..", location.href)), ...FALLBACK_GATEWAYS];
+            const created = await createClient({ gateway, show, token, onStateChange }, signal);
             if (signal.aborted)
                 return created.stop();
             signal.addEventListener("abort", () => created.stop());

@@ -1,8 +1,10 @@
 /** Holds a player's pass, renews it, and chooses among its relays. */
+import type { Gateway, GatewayList } from "./gateways.js";
 /** A gateway's answer to `POST /v1/shows/{show}/passes`. */
 export interface PassDocument {
     version: number;
     show: string;
+    region: string;
     pass: string;
     secret: string;
     lifetime_s: number;
@@ -19,6 +21,9 @@ export interface Relay {
 }
 export interface Pass {
     show: string;
+    region: string;
+    /** The gateway that has issued it. The app's own pass has none. */
+    gateway?: Gateway;
     sealed: Uint8Array;
     secret: CryptoKey;
     fingerprint: string;
@@ -29,8 +34,12 @@ export interface Pass {
 export declare class PassStore {
     #private;
     private readonly show;
-    private readonly requestPass;
-    constructor(show: string, requestPass: () => Promise<Response>);
+    private readonly gateways;
+    /** Resolves to a function that asks one gateway for a pass. */
+    private readonly prepareRequest;
+    constructor(show: string, gateways: GatewayList, 
+    /** Resolves to a function that asks one gateway for a pass. */
+    prepareRequest: () => Promise<(gateway: Gateway) => Promise<Response>>);
     /** The pass, unless it has expired or names no relay. */
     get pass(): Pass | undefined;
     /** Rejects if `source` is not a pass for the show. */
@@ -40,6 +49,8 @@ export declare class PassStore {
     /** Fetches a pass after a random delay, from half of `maxDelayMs` up to it. */
     scheduleRenewal(maxDelayMs?: number): void;
     stopRenewal(): void;
+    /** Drops the pass if its region is not that of the session's `gateway`, and so has failed or is full. */
+    discardOtherPass(gateway: Gateway): void;
     recordFailure(relayId: string): void;
     /** Returns the first relay of `pass` that has not failed, or else the one that failed longest ago. */
     pickRelay(pass: Pass): Relay;

@@ -10,7 +10,7 @@ var __classPrivateFieldSet = (this && this.__classPrivateFieldSet) || function (
     if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot write private member to an object whose class did not declare it");
     return (kind === "a" ? f.call(receiver, value) : f ? f.value = value : state.set(receiver, value)), value;
 };
-var _PassStore_instances, _PassStore_pass, _PassStore_renewalTimer, _PassStore_isStopped, _PassStore_unavailableDelayMs, _PassStore_failureTimes, _PassStore_computeRenewalDelay;
+var _PassStore_instances, _PassStore_pass, _PassStore_renewalTimer, _PassStore_isStopped, _PassStore_unavailableDelayMs, _PassStore_failureTimes, _PassStore_requestPass, _PassStore_computeRenewalDelay;
 import { StatusError, isFinalError } from "./connection.js";
 /** A pass is renewed at half of its lifetime, and this often at least, so that its relays are current. */
 const MAX_RENEWAL_DELAY_MS = 280000;
@@ -19,7 +19,7 @@ const RETRY_DELAY_MS = 20000;
 function decodeBase64(text) {
     return Uint8Array.from(atob(text), (character) => character.charCodeAt(0));
 }
-async function parsePass(source, show) {
+async function parsePass(source, show, gateway) {
     const document = typeof source === "string" ? JSON.parse(source) : source;
     if (document.version !== 1)
         throw new Error(`the pass has version ${document.version}, expected 1`);
@@ -28,6 +28,8 @@ async function parsePass(source, show) {
     const algorithm = { name: "HMAC", hash: "SHA-256" };
     return {
         show,
+        region: document.region,
+        gateway,
         expiry: Date.now() + 1000 * document.lifetime_s,
         sealed: decodeBase64(document.pass),
         secret: await crypto.subtle.importKey("raw", decodeBase64(document.secret), algorithm, false, ["sign"]),
@@ -36,10 +38,13 @@ async function parsePass(source, show) {
     };
 }
 export class PassStore {
-    constructor(show, requestPass) {
+    constructor(show, gateways, 
+    /** Resolves to a function that asks one gateway for a pass. */
+    prepareRequest) {
         _PassStore_instances.add(this);
         this.show = show;
-        this.requestPass = requestPass;
+        this.gateways = gateways;
+        this.prepareRequest = prepareRequest;
         _PassStore_pass.set(this, void 0);
         _PassStore_renewalTimer.set(this, void 0);
         _PassStore_isStopped.set(this, false);
@@ -62,7 +67,7 @@ export class PassStore {
         if (!isSecureContext)
             return; // The page has no Web Crypto API.
         try {
-            await this.setPass(await (await this.requestPass()).text());
+            __classPrivateFieldSet(this, _PassStore_pass, await __classPrivateFieldGet(this, _PassStore_instances, "m", _PassStore_requestPass).call(this), "f");
             __classPrivateFieldSet(this, _PassStore_unavailableDelayMs, 0, "f");
             this.scheduleRenewal();
         }
@@ -90,6 +95,12 @@ export class PassStore {
         __classPrivateFieldSet(this, _PassStore_isStopped, true, "f");
         clearTimeout(__classPrivateFieldGet(this, _PassStore_renewalTimer, "f"));
     }
+    /** Drops the pass if its region is not that of the session's `gateway`, and so has failed or is full. */
+    discardOtherPass(gateway) {
+        const pass = __classPrivateFieldGet(this, _PassStore_pass, "f");
+        if (pass && pass.gateway !== gateway && gateway.region && pass.region !== gateway.region)
+            __classPrivateFieldSet(this, _PassStore_pass, undefined, "f");
+    }
     recordFailure(relayId) {
         __classPrivateFieldGet(this, _PassStore_failureTimes, "f").set(relayId, performance.now());
     }
@@ -99,7 +110,19 @@ export class PassStore {
         return pass.relays.reduce((best, relay) => (getFailureTime(relay) < getFailureTime(best) ? relay : best));
     }
 }
-_PassStore_pass = new WeakMap(), _PassStore_renewalTimer = new WeakMap(), _PassStore_isStopped = new WeakMap(), _PassStore_unavailableDelayMs = new WeakMap(), _PassStore_failureTimes = new WeakMap(), _PassStore_instances = new WeakSet(), _PassStore_computeRenewalDelay = function _PassStore_computeRenewalDelay() {
+_PassStore_pass = new WeakMap(), _PassStore_renewalTimer = new WeakMap(), _PassStore_isStopped = new WeakMap(), _PassStore_unavailableDelayMs = new WeakMap(), _PassStore_failureTimes = new WeakMap(), _PassStore_instances = new WeakSet(), _PassStore_requestPass = 
+/** Resolves to a pass that names a relay, or to undefined if a region is full and no other has answered with one. */
+async function _PassStore_requestPass() {
+    const sendRequest = await this.prepareRequest();
+    const fullRegion = new StatusError(503, "no relay of this region has room");
+    const requestFrom = async (gateway) => {
+        const pass = await parsePass(await (await sendRequest(gateway)).text(), this.show, gateway);
+        if (pass.relays.length === 0)
+            throw fullRegion;
+        return pass;
+    };
+    return this.gateways.send(requestFrom).catch((error) => (error === fullRegion ? undefined : Promise.reject(error)));
+}, _PassStore_computeRenewalDelay = function _PassStore_computeRenewalDelay() {
     var _a;
     var _b;
     const remainingMs = ((_b = (_a = this.pass) === null || _a === void 0 ? void 0 : _a.expiry) !== null && _b !== void 0 ? _b : 0) - Date.now();

@@ -10,7 +10,7 @@ var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (
     if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot read private member from an object whose class did not declare it");
     return kind === "m" ? f : kind === "a" ? f.call(receiver) : f ? f.value : state.get(receiver);
 };
-var _Player_instances, _Player_passes, _Player_output, _Player_reporter, _Player_showState, _Player_frames, _Player_presentation, _Player_cues, _Player_initialization, _Player_waitForHandoverFrame, _Player_preparePeer, _Player_fetchShowState, _Player_postOffer, _Player_joinShow, _Player_hedgeWithOffer;
+var _Player_instances, _Player_passes, _Player_output, _Player_reporter, _Player_showState, _Player_frames, _Player_presentation, _Player_cues, _Player_initialization, _Player_waitForHandoverFrame, _Player_preparePeer, _Player_prepareRequest, _Player_fetchShowState, _Player_postOffer, _Player_joinShow, _Player_hedgeWithOffer;
 import { Client, POLL_INTERVAL_MS } from "./client.js";
 import { addListener, callApp, requestFrameCallback, throwIfAborted } from "./compatibility.js";
 import { StatusError, isFinalError, sendRequest, sleep } from "./connection.js";
@@ -53,7 +53,7 @@ export class Player extends Client {
         /** Resolves once the `pass` option has been read. */
         _Player_initialization.set(this, void 0);
         __classPrivateFieldSet(this, _Player_output, new VideoOutput(options.video, options.onPlaybackBlocked), "f");
-        __classPrivateFieldSet(this, _Player_passes, new PassStore(options.show, async () => sendRequest("POST", { url: this.buildShowUrl("passes"), token: await this.getToken() })), "f");
+        __classPrivateFieldSet(this, _Player_passes, new PassStore(options.show, this.gateways, () => __classPrivateFieldGet(this, _Player_instances, "m", _Player_prepareRequest).call(this, "POST", "passes")), "f");
         __classPrivateFieldSet(this, _Player_presentation, new Presentation(options.video, this.clock, this.stopSignal, () => { var _a; return (_a = __classPrivateFieldGet(this, _Player_cues, "f")) === null || _a === void 0 ? void 0 : _a.update(); }), "f");
         if (options.onCue)
             __classPrivateFieldSet(this, _Player_cues, new CueScheduler(__classPrivateFieldGet(this, _Player_presentation, "f"), this.clock, options.onCue), "f");
@@ -174,6 +174,11 @@ export class Player extends Client {
         __classPrivateFieldGet(this, _Player_presentation, "f").setPeer(connection.peer, __classPrivateFieldGet(this, _Player_frames, "f").getPeerIndex(connection.peer));
         connection.beforeClose = () => __classPrivateFieldGet(this, _Player_output, "f").detachPeer(connection.peer);
         __classPrivateFieldGet(this, _Player_reporter, "f").attachConnection(connection);
+        // Without a gateway of its region, the session plays and only its reports fail.
+        if (connection instanceof PassConnection)
+            connection.findGateway(this.gateways).catch(() => { });
+        else
+            __classPrivateFieldGet(this, _Player_passes, "f").discardOtherPass(connection.gateway);
         // After any other way to connect, the pass is missing or may name a relay that has failed.
         const isPassCurrent = this.state === "connecting" && connection instanceof PassConnection;
         __classPrivateFieldGet(this, _Player_passes, "f").scheduleRenewal(isPassCurrent ? undefined : FIRST_RENEWAL_DELAY_MS);
@@ -211,9 +216,14 @@ async function _Player_waitForHandoverFrame(playing, next, canWait) {
 }, _Player_preparePeer = function _Player_preparePeer(peer) {
     __classPrivateFieldGet(this, _Player_frames, "f").attachPeer(peer);
     __classPrivateFieldGet(this, _Player_output, "f").preparePeer(peer);
+}, _Player_prepareRequest = 
+/** Gets the token first, so that a slow backend does not count against a gateway. */
+async function _Player_prepareRequest(method, endpoint) {
+    const token = await this.getToken();
+    return (gateway) => sendRequest(method, { url: this.buildShowUrl(gateway, endpoint), token });
 }, _Player_fetchShowState = async function _Player_fetchShowState() {
-    const response = await this.getToken()
-        .then((token) => sendRequest("GET", { url: this.buildShowUrl("state"), token }))
+    const response = await __classPrivateFieldGet(this, _Player_instances, "m", _Player_prepareRequest).call(this, "GET", "state")
+        .then((request) => this.gateways.send(request))
         .catch((error) => {
         var _a;
         // A session outlasts its token, and its URL still accepts that.
@@ -232,6 +242,7 @@ async function _Player_waitForHandoverFrame(playing, next, canWait) {
 }, _Player_joinShow = 
 /** Connects with the pass if there is one, and otherwise with a POST. */
 async function _Player_joinShow(start, signal) {
+    var _a;
     await __classPrivateFieldGet(this, _Player_initialization, "f");
     await __classPrivateFieldGet(this, _Player_frames, "f").initialization;
     const { pass } = __classPrivateFieldGet(this, _Player_passes, "f");
@@ -240,7 +251,8 @@ async function _Player_joinShow(start, signal) {
         return __classPrivateFieldGet(this, _Player_instances, "m", _Player_postOffer).call(this, signal);
     const relay = __classPrivateFieldGet(this, _Player_passes, "f").pickRelay(pass);
     const { ageMs } = __classPrivateFieldGet(this, _Player_reporter, "f");
-    const join = { pass, relay, browser, start, ageMs, endpoint: this.buildShowUrl("whep") };
+    const buildEndpoint = (gateway) => this.buildShowUrl(gateway, "whep");
+    const join = { pass, relay, browser, start, ageMs, buildEndpoint, gateway: (_a = pass.gateway) !== null && _a !== void 0 ? _a : this.gateways.preferred };
     const direct = new PassConnection(join, __classPrivateFieldGet(this, _Player_frames, "f").peerConfiguration);
     __classPrivateFieldGet(this, _Player_instances, "m", _Player_preparePeer).call(this, direct.peer);
     try {
@@ -261,8 +273,11 @@ async function _Player_hedgeWithOffer(direct, signal) {
     const directAttempt = this.establish(direct, race.signal);
     const silence = new Promise((_resolve, reject) => {
         const checkSilence = () => {
-            if (direct.isWaitingForIce)
-                direct.addTcpCandidates().then(reject, reject);
+            if (!direct.isWaitingForIce)
+                return;
+            if (this.state === "recovering")
+                this.gateways.startProbes(); // Two silent relays suggest a dead region.
+            direct.addTcpCandidates().then(reject, reject);
         };
         const startTimer = () => setTimeout(checkSilence, HEDGE_DELAY_MS);
         direct.peer.addEventListener("icegatheringstatechange", startTimer, { once: true });

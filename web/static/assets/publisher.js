@@ -62,7 +62,8 @@ export class Publisher extends Client {
     adoptConnection(connection) {
         var _a;
         var _b;
-        (_b = __classPrivateFieldGet(this, _Publisher_renewalTimer, "f")) !== null && _b !== void 0 ? _b : __classPrivateFieldSet(this, _Publisher_renewalTimer, setInterval(() => { var _a; return (_a = __classPrivateFieldGet(this, _Publisher_admitted, "f")) === null || _a === void 0 ? void 0 : _a.renewAdmission().catch(() => { }); }, RENEWAL_INTERVAL_MS), "f");
+        const renewAdmission = async (gateway) => { var _a; return (_a = __classPrivateFieldGet(this, _Publisher_admitted, "f")) === null || _a === void 0 ? void 0 : _a.renewAdmission(this.buildShowUrl(gateway, "whip")); };
+        (_b = __classPrivateFieldGet(this, _Publisher_renewalTimer, "f")) !== null && _b !== void 0 ? _b : __classPrivateFieldSet(this, _Publisher_renewalTimer, setInterval(() => this.gateways.send(renewAdmission).catch(() => { }), RENEWAL_INTERVAL_MS), "f");
         void ((_a = __classPrivateFieldGet(this, _Publisher_cues, "f")) === null || _a === void 0 ? void 0 : _a.pollSession(connection));
         const { encodings, keyframeIntervalMs = DEFAULT_KEYFRAME_INTERVAL_MS } = this.options;
         const updatesPerGop = Math.max(1, Math.round(keyframeIntervalMs / ENCODER_UPDATE_INTERVAL_MS));

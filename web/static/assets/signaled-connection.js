@@ -37,20 +37,28 @@ export class SignaledConnection extends Connection {
         _SignaledConnection_isRestarting.set(this, false);
     }
     /** Exchanges the offer for an answer. No packet goes to the relay until `connect`. A failed call may be repeated. */
-    async negotiate(endpoint, extraHeaders) {
-        var _a;
+    async negotiate(gateways, buildEndpoint, extraHeaders) {
         __classPrivateFieldSet(this, _SignaledConnection_offer, enableStereo(await this.peer.createOffer()), "f");
-        const startTime = performance.now();
         const headers = { ...extraHeaders, "Content-Type": "application/sdp" };
         const { sdp = "" } = __classPrivateFieldGet(this, _SignaledConnection_offer, "f");
         requireCodecs(sdp);
-        const response = await sendRequest("POST", endpoint, headers, this.convertOffer(sdp));
+        const postOffer = async (gateway) => {
+            var _a;
+            const [startTime, endpoint] = [performance.now(), buildEndpoint(gateway)];
+            const response = await sendRequest("POST", endpoint, headers, this.convertOffer(sdp));
+            // Location lacks the path prefix of a reverse proxy that does not tell the gateway of it.
+            const sessionName = (_a = response.headers.get("Location")) === null || _a === void 0 ? void 0 : _a.split("/").pop();
+            const resource = { url: new URL(`${new URL(response.url).pathname}/${sessionName}`, response.url), token: endpoint.token };
+            return { gateway, startTime, response, resource, answer: await response.text() };
+        };
+        // A session that stays after a failure expires.
+        const { gateway, startTime, response, resource, answer } = await gateways.send(postOffer, (late) => {
+            sendRequest("DELETE", late.resource).catch(() => { });
+        });
         this.admission = response.headers.get(ADMISSION_HEADER);
         this.reconnectValue = response.headers.get(RECONNECT_HEADER);
-        // Location lacks the path prefix of a reverse proxy that does not tell the gateway of it.
-        const sessionName = (_a = response.headers.get("Location")) === null || _a === void 0 ? void 0 : _a.split("/").pop();
-        this.resource = { url: new URL(`${new URL(response.url).pathname}/${sessionName}`, response.url), token: endpoint.token };
-        __classPrivateFieldSet(this, _SignaledConnection_answer, this.convertAnswer(await response.text(), sdp), "f");
+        [this.gateway, this.resource] = [gateway, resource];
+        __classPrivateFieldSet(this, _SignaledConnection_answer, this.convertAnswer(answer, sdp), "f");
         __classPrivateFieldSet(this, _SignaledConnection_signalingTimeMs, performance.now() - startTime, "f");
     }
     /** Returns the SDP that the gateway gets for the browser's `offer`. */
@@ -61,11 +69,13 @@ export class SignaledConnection extends Connection {
     convertAnswer(answer, _offer) {
         return answer;
     }
-    async renewAdmission() {
+    /** `endpoint` is the WHIP endpoint at a gateway of any region. */
+    async renewAdmission(endpoint) {
         var _a;
         if (!this.resource || !this.admission)
             return;
-        const response = await sendRequest("POST", this.resource, { [ADMISSION_HEADER]: this.admission });
+        const resource = { ...this.resource, url: new URL(`${endpoint}/${this.name}`) };
+        const response = await sendRequest("POST", resource, { [ADMISSION_HEADER]: this.admission });
         this.admission = (_a = response.headers.get(ADMISSION_HEADER)) !== null && _a !== void 0 ? _a : this.admission;
     }
     async connect() {
