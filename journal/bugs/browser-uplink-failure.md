@@ -1,6 +1,6 @@
 # A browser host notices a failure of only its uplink late
 
-**Found by** a model that tested the clients. The bug is open.
+**Found by** a model that tested the clients.
 
 **Symptom.** With only the packets from Chromium to its origin dropped, the show had no video for 14.5 to 16 s in 3 of 3 runs, as with 0.3.0.
 With both directions blocked, it took 2.5 s.
@@ -14,4 +14,7 @@ It was not kept. It only halves the gap, and unanswered ICE checks can also mean
 [a similar rule](host-stays-at-unreachable-origin.md) made `liverelay publish` abandon working sessions.
 That risk was not measured, nor were muted tracks, a waiting standby, a background tab or other browsers.
 
-**Test.** `TestBrowserPublisherDetectsAnUplinkFailure` shows the bug as an expected failure.
+**Fix.** A keepalive has at most 28 bytes, and all feedback is larger, so the candidate pair's counts of bytes and packets tell them apart. As in `liverelay publish`, feedback is missing
+only after five separate sends, and TCP gets 3 s more. A host that sends nothing expects nothing. The detection takes 2.3 s.
+
+**Test.** `TestBrowserPublisherDetectsAnUplinkFailure`.

@@ -18,9 +18,7 @@ unanswered, so that a host of 1 frame a second survives a lost packet. A poll th
 A model that tested the `Publisher` cut its media for 16 to 20 s, and then left only its own relay unreachable. All 3 hosts still retried that relay 55 s later.
 The fifth ICE timeout exceeded the 8 s for a connection, whose expiry records no failure. The ICE timeout is now at most 7.5 s, which is also the cost. `TestBrowserPublisherChangesItsOriginAfterItsFifthTimeout` fails without that.
 
-## Open
-
-A browser [still notices a one-way failure late](browser-uplink-failure.md).
+A browser [noticed a one-way failure late](browser-uplink-failure.md) too.
 
 ## The fix abandoned working TCP sessions
 

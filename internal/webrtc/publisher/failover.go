@@ -96,7 +96,7 @@ func (r *offerRace) getAnswerTimeout() time.Duration {
 // tryFirstGateway needs no probe. A gateway that it has not reached stays untried, because the publisher's own network may
 // be the cause.
 func (r *offerRace) tryFirstGateway(ctx context.Context) (result offerResult, isFinal bool) {
-	ctx, cancel := context.WithCancel(ctx) //nolint:govet // An offer that is pending ends with postOffer.
+	ctx, cancel := context.WithCancel(ctx) // An offer that is pending ends with postOffer.
 	connectionTimer, answerTimer := time.AfterFunc(connectionTimeout, cancel), time.NewTimer(time.Hour)
 	defer connectionTimer.Stop()
 	r.startOffer(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
