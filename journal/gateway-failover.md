@@ -26,7 +26,25 @@ The shipped pages get `regions[].gateways` as a module, which loads beside the o
 
 ## Measurements
 
-MEASUREMENTS
+`host_recovery_ms` in `big-night.toml` at `cores32`, for the hosts of a dead zone and of a dead region together. The load tool adds no delay to HTTP, so a real host needs one round trip more.
+
+| | p50 | p95 | max |
+|---|---|---|---|
+| Each gateway in turn, two runs on other machines | 2,300 and 2,587 | 2,752 in the second | |
+| Probes, seeds 931 and 932, about 500 hosts each | 1,128 and 1,095 | 1,290 and 1,260 | 1,370 and 1,350 |
+
+We did not measure the probes without the shorter timeout.
+
+`go run ./scripts/e2e -v -count 8 -run SurviveTheirRegion` stops a region's processes with SIGSTOP, on loopback and 4 cores of a busy machine. These are the longest times without a frame at a viewer, in ms, over 8 runs.
+
+| Client that moves | The region dies | Only its relays die |
+|---|---|---|
+| `liverelay publish` | 608 to 715 | 1,760 to 1,824 |
+| RTMP through ingest | 622 to 672 | 1,761 to 1,825 |
+| Chromium as a host | 783 to 967 | 2,965 to 3,563 |
+| Chromium as a viewer | 1,033 to 1,191 | 1,650 to 1,754 |
+
+An earlier run, at a load average of 50, gave 1,744 and 3,625 for Chromium as a host, and 1,498 and 2,587 as a viewer.
 
 ## What remains
 
