@@ -5,6 +5,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 
 ## First frame and recovery
 
+- [slow-machines](slow-machines.md): avoiding relays that pause, hedging a join, and keeping refusals off TCP
 - [sdk-join](sdk-join.md): copies, timers and hedging in the SDK's join
 - [passes](passes.md): joining in one round trip
 - [prepare](prepare.md): holding the next show's keyframe for a swipe

@@ -85,6 +85,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} moves or degrades viewers. If other relays have spare capacity, check its CPU quota, stolen time and link. Otherwise add relays."
+      - alert: LiverelayRelayLagging
+        expr: max_over_time(liverelay_lag_seconds[2m]) >= 0.016
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps pausing, so new viewers avoid it. Check its CPU quota and stolen time, or replace its machine."
       - alert: LiverelayVideoSuspended
         expr: sum by (region) (liverelay_degraded_viewers{service="audio_only"}) > 0
         for: 1m

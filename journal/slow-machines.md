@@ -1,0 +1,72 @@
+# Slow machines
+
+## Problem
+At full size, the 28 of 125 machines with over 40% stolen time had 93% of the slowest 1% of first frames. `slow-relays.toml` isolates the product's part: 4 of 20 relays get a third of their
+CPU time, in one burst every 200 ms, while 1,000 viewers join each second. The previous release had a p99 of 1,029 ms during that fault. The limit is 600, and the goal 500.
+
+We listed the attempts of the slow taps. Unless a row says otherwise, figures are the p99 of seconds 10 to 30 at `cores32`, in ms.
+
+- **Passes kept naming the slow relays.** The overload controller closed them for a few seconds, saw them idle, and opened them again.
+- **The hedge had no pass,** so it took 160 ms and two round trips: 540 ms on `cell_weak`, against 262 at a healthy relay.
+- **A late flight replaced the hedge that had overtaken it,** because it had the pass. One such tap took 1,875 ms.
+- **Some keyframes stalled for over a second** after the handshake, with no recovery meanwhile.
+
+**The floor leaves little room.** 0.57% of all taps take over 500 ms at healthy relays: those on `cell_edge` whose pass names another address. So at most 0.43%, or 86 taps, may be late for a slow relay.
+
+## The signal
+| Option | Verdict |
+|---|---|
+| Stolen time from `/proc/stat`, or the run-queue wait | Not built. Each sees one cause, and neither sees a quota or a stopped process. |
+| Round trips of the gateways' probes | Not built. A gateway probes 40 relays a second, so each of 400 every 10 s. |
+| The measured capacity | It exists, and gave the 654 and 731 below. An avoided relay is not overloaded. |
+| **The shards' pauses, as the mean delay of a request** | Chosen. Shards already measure their pauses, so it needs no timer. A pause of length p in a period T delays a request by p²/2T, so long pauses weigh most. |
+
+The result is compared with the region's median, because a region whose relays all lag has nowhere else to send viewers. Slowness only orders relays. A condition on the others' spare capacity would have
+changed with each join, and moved the trees with it. Two pauses never count, or one suspension of a process would.
+
+| First meter: a window of 3 s, a half-life of 5 s, and only gossip | Seed 801 | Seed 802 | Impaired seconds, % |
+|---|---|---|---|
+| Not used | 654 | 731 | 0.32, 0.31 |
+| Used by placement | 548 | 582 | 0.33, 0.38 |
+| A slow relay also moves a fifth of its playing viewers each second | 550 | 575 | 0.28, 0.39 |
+
+- **Moving the playing viewers gained nothing,** so it is not built. Their buffers cover the pauses, and a relay that also lacks throughput already sheds viewers. The trial set `share` in `shedViewers` to `maxLeavingShare`.
+- **We guessed an onset of 1 s, and it took 2.** The long window needed a fourth pause, and gossip from a paused relay is slow. There is now a second window of 1 s, and the relay tells the gateways directly.
+- **We guessed that a half-life of 5 s was enough.** Relays returned after 7 to 15 s, and got 14 to 222 taps before they were slow again. Avoiding a healthy relay costs almost nothing while others have room, so it is now 15 s.
+
+## Hedges
+| Decision | Reason |
+|---|---|
+| The first hedge has the pass, and goes to the pass's second relay | It saves a round trip. That relay is in another zone, and an entry may be as slow as the first. |
+| The first flight wins | A relay that answers after a later request's relay is the slower one. The loser gets a leave and no Hello, so it has no slot, session or record. |
+| The relay bounds the hedges | Only it knows whether it is busy. A budget in the SDK would not bind, because a crowd's viewers each join once. |
+| A stalled keyframe gets one join at an alternate, without the pass | A continuation with a position gets no early media. A keyframe that has not begun is no evidence: most taps of a marketplace hit a cold show. |
+| The delay stays 160 ms | [sdk-join](sdk-join.md) measured 28% more handshakes at 100 ms. |
+
+The cost when nothing is wrong, in virtual time (`go test ./internal/relay -run 'TestFirstFrame$/^pass$' -v -trials 100`, and 150 trials with `-watch 3s`):
+
+| | Before | After |
+|---|---|---|
+| First frame p50 / p99 / p99.9 | 103 / 445 / 468 | 103 / 445 / 468 |
+| Handshakes per join | 1.050 | 1.050 |
+| Bytes to a viewer who leaves at its first frame, kB | 104.6 | 108.5 |
+| The same on `cell_edge` | 182 | 260 |
+| Bytes to a viewer who stays for 3 s, kB | 1,165.1 | 1,165.4 |
+| Buffer on `cell_edge` after 3 s, p50 | 632 | 661 |
+
+Only a first tap on a link with over 160 ms draws the second keyframe: a later one knows its round trip. If that viewer leaves at its first frame, the loser's credit stays unvalidated.
+
+Two versions of the keyframe hedge failed existing tests. On an uplink of 24 kbit/s the repairs were late because of the viewer's own requests, and the hedge added to them: a late Grant now disables it.
+After a NAT rebinding, early media had paused for the Hello: the stall now counts from the Grant.
+
+## TCP and retries
+In a deep overload, one run had 4.5 attempts per tap and 10,000 TCP connections. The SDK had four ways to that.
+
+| Before | Now |
+|---|---|
+| From 320 ms of silence, each hedge dialled another relay: 5 in the first second. | Dials are 400 ms to 1.6 s apart, and wait for 1 s on a link that has lately carried UDP. |
+| Seven unanswered attempts after a refusal led to TCP. | Only 10 s of silence do. |
+| A refusal over TCP, which overtakes the UDP socket's queue, moved all later attempts to TCP. | They return to UDP for 1 s. A viewer without UDP loses that second. |
+| Every unanswered attempt was retransmitted for 3 s, and each wait was followed by three attempts. | The latest two without the pass are, and a wait is followed by two. |
+
+One attempt after each wait was too few: a viewer then ignored the only relay with a free slot, which the refusal had named.
