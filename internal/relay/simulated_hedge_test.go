@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
 	"github.com/liverelay/liverelay/internal/native/viewer"
@@ -45,6 +46,26 @@ func TestHedgeWithPassTakesOneRoundTripAndOneSession(t *testing.T) {
 			}
 			if err := s.getError(); err != nil {
 				t.Errorf("pause %v, seed %d: %v", pause, seed, err)
+			}
+		}
+	}
+}
+
+func TestOnlyThePausingRelayMeasuresALag(t *testing.T) {
+	const pause, period = 180 * time.Millisecond, 200 * time.Millisecond
+	fixture := newSimulationFixture(t)
+	for seed := range uint64(5) {
+		s := fixture.startSimulation(scenario.NewRandom(seed, 0), typicalShowOptions)
+		s.addViewer(link.Parameters{RTT: 50 * time.Millisecond})
+		s.AdvanceTime(time.Second)
+		pausing := s.viewers[0].relay
+		for range time.Second / period {
+			pausing.pauseStart, pausing.pauseEnd = s.GetTime(), s.GetTime().Add(pause)
+			s.AdvanceTime(period)
+		}
+		for _, relay := range s.relays {
+			if lag := relay.process.group.Lag.GetLag(s.GetTime()); (lag >= availability.MinSlowLag) != (relay == pausing) {
+				t.Errorf("seed %d: relay %d has a lag of %v after a second of pauses of relay %d", seed, relay.index, lag, pausing.index)
 			}
 		}
 	}

@@ -91,3 +91,22 @@ func TestRelayIsSlowWhileFewOthersLag(t *testing.T) {
 		}
 	}
 }
+
+func TestRisingLagGoesStraightToTheGateways(t *testing.T) {
+	const relayID, gatewayID = 2, 3
+	list := &List{selfID: 1, loads: NewLoadTable(1), sendQueue: make(chan outgoingMessage, 4), peers: map[ids.RelayID]peer{
+		relayID: {member: Member{Role: RoleRelay}}, gatewayID: {member: Member{Role: RoleGateway}},
+	}}
+	for _, lag := range []time.Duration{8 * time.Millisecond, 32 * time.Millisecond, 32 * time.Millisecond, 16 * time.Millisecond} {
+		list.UpdateSelf(func(self *Member) { self.Lag = lag })
+	}
+	if count := len(list.sendQueue); count != 1 {
+		t.Fatalf("%d messages, expected 1", count)
+	}
+	message, table := <-list.sendQueue, NewLoadTable(gatewayID)
+	table.AddMember(1)
+	table.MergePayload(message.data[1:])
+	if lag := table.ApplyCounts(NewSnapshot([]Member{{ID: 1}}, 1)).Members[0].Lag; message.to != gatewayID || lag != 32*time.Millisecond {
+		t.Errorf("node %d got a lag of %v, expected the gateway and 32ms", message.to, lag)
+	}
+}
