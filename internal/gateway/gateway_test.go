@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,6 +20,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/cluster/rpc/rpctest"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/webrtc/peer"
@@ -63,9 +65,13 @@ func newTestGateway(t *testing.T, regions ...control.Region) *testGateway {
 }
 
 func newDeploymentGateway(t *testing.T, deployment *authtest.Deployment, regions ...control.Region) *testGateway {
-	g := &testGateway{Deployment: deployment, t: t, deletedKeys: make(chan string, 8), metrics: prometheus.NewRegistry()}
-	client := rpc.NewClient(g.Keyring.GetClientTLSConfig())
+	client := rpc.NewClient(deployment.Keyring.GetClientTLSConfig())
 	t.Cleanup(client.Close)
+	return newGatewayWithClient(t, deployment, client, regions...)
+}
+
+func newGatewayWithClient(t *testing.T, deployment *authtest.Deployment, client *rpc.Client, regions ...control.Region) *testGateway {
+	g := &testGateway{Deployment: deployment, t: t, deletedKeys: make(chan string, 8), metrics: prometheus.NewRegistry()}
 	g.handler = NewServer(Options{
 		Keyring: g.Keyring, Tokens: g.Verifier, Regions: regions, GetMembers: g.getMembers, Placer: g, RPCClient: client,
 		IsUnreachable: g.isUnreachable, GetWallTime: g.getWallTime, Logger: slog.New(slog.DiscardHandler), Registerer: g.metrics,
@@ -75,9 +81,21 @@ func newDeploymentGateway(t *testing.T, deployment *authtest.Deployment, regions
 	return g
 }
 
-// addRelay starts a relay that answers an offer with the session key, unless admit fails.
+// addRelay starts a server for registerRelay.
 func (g *testGateway) addRelay(key string, admit func() error) *httptest.Server {
 	mux := http.NewServeMux()
+	server := httptest.NewUnstartedServer(rpc.NewServer(nil, mux).Handler)
+	server.EnableHTTP2 = true
+	server.TLS = g.Keyring.GetServerTLSConfig()
+	server.TLS.Certificates = append(server.TLS.Certificates, *g.Keyring.GetCertificate())
+	server.StartTLS()
+	g.t.Cleanup(server.Close)
+	g.registerRelay(mux, server.Listener.Addr().String(), key, admit)
+	return server
+}
+
+// registerRelay adds a relay that answers an offer with the session key, unless admit fails.
+func (g *testGateway) registerRelay(mux *http.ServeMux, address, key string, admit func() error) {
 	rpc.Handle(mux, signaling.CreateSessionPath, func(context.Context, signaling.CreateSessionRequest) (signaling.SessionState, error) {
 		return signaling.SessionState{Key: key, Local: testTransport}, admit()
 	})
@@ -85,17 +103,10 @@ func (g *testGateway) addRelay(key string, admit func() error) *httptest.Server 
 		g.deletedKeys <- reference.Key
 		return struct{}{}, nil
 	})
-	server := httptest.NewUnstartedServer(rpc.NewServer(nil, mux).Handler)
-	server.EnableHTTP2 = true
-	server.TLS = g.Keyring.GetServerTLSConfig()
-	server.TLS.Certificates = append(server.TLS.Certificates, *g.Keyring.GetCertificate())
-	server.StartTLS()
-	g.t.Cleanup(server.Close)
 	g.relays = append(g.relays, membership.Member{
-		Name: key, ID: ids.DeriveRelayID(key), Role: membership.RoleRelay, NodeAddress: server.Listener.Addr().String(),
+		Name: key, ID: ids.DeriveRelayID(key), Role: membership.RoleRelay, NodeAddress: address,
 		MediaAddresses: []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7000")},
 	})
-	return server
 }
 
 func admitSession() error { return nil }
@@ -243,20 +254,25 @@ func TestTokenAsBasicPassword(t *testing.T) {
 	}
 }
 
+// In real time, a pause of hedgeDelay would also select another relay.
 func TestRepeatedViewerOfferSelectsAnotherRelay(t *testing.T) {
-	g := newTestGateway(t)
-	g.addRelay("first", admitSession)
-	g.addRelay("second", admitSession)
-	offer := signaling.BuildOffer(signaling.WHEP, testTransport, signaling.NewOfferParameters())
-	for _, show := range []string{"demo", "other"} {
-		authorization := "Bearer " + g.SignToken(show, auth.RoleViewer)
-		for index, expectedKey := range []string{"first", "second", "first"} {
-			response := g.sendRequest("POST", "/v1/shows/"+show+"/whep", offer, "Authorization", authorization)
-			if location := response.Header().Get("Location"); !strings.HasSuffix(location, "-"+expectedKey) {
-				t.Errorf("show %s, offer %d: Location %q, body %q, expected a session at %s", show, index, location, response.Body, expectedKey)
+	synctest.Test(t, func(t *testing.T) {
+		var network rpctest.Network
+		g := newGatewayWithClient(t, authtest.New(t), network.AddNode(t.Context(), "gateway:1").Client)
+		for _, key := range []string{"first", "second"} {
+			g.registerRelay(network.AddNode(t.Context(), key+":1").Mux, key+":1", key, admitSession)
+		}
+		offer := signaling.BuildOffer(signaling.WHEP, testTransport, signaling.NewOfferParameters())
+		for _, show := range []string{"demo", "other"} {
+			authorization := "Bearer " + g.SignToken(show, auth.RoleViewer)
+			for index, expectedKey := range []string{"first", "second", "first"} {
+				response := g.sendRequest("POST", "/v1/shows/"+show+"/whep", offer, "Authorization", authorization)
+				if location := response.Header().Get("Location"); !strings.HasSuffix(location, "-"+expectedKey) {
+					t.Errorf("show %s, offer %d: Location %q, body %q, expected a session at %s", show, index, location, response.Body, expectedKey)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestBootstrapListsHomeRegionFirst(t *testing.T) {
