@@ -69,6 +69,8 @@ type Options struct {
 type network interface {
 	// openSession subscribes to a parent. It does not call the subscriber itself.
 	openSession(request relaylink.Request) parentSession
+	// keepLink opens the link to parent, or postpones its idle timeout.
+	keepLink(parent netip.AddrPort)
 	// runLinks serves the sessions until ctx ends or a socket fails.
 	runLinks(ctx context.Context) error
 }
@@ -147,6 +149,9 @@ func newManager(options Options, network network) *Manager {
 
 // Run maintains the feeds until ctx ends, and then closes all subscriptions.
 func (m *Manager) Run(ctx context.Context) {
+	if !m.isLeaf {
+		m.workers.Go(func() { m.runOriginLinks(ctx) })
+	}
 	periodic.Run(ctx, tickInterval, func() {
 		m.SetIsolated(m.members.GetSelf().Isolated)
 		m.maintainFeeds()

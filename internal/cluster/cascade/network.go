@@ -51,10 +51,18 @@ type socketNetwork struct {
 }
 
 func (n *socketNetwork) openSession(request relaylink.Request) parentSession {
-	if request.Parent.Addr().Unmap().Is4() == n.options.LocalAddress.Unmap().Is4() {
-		return n.local.client.Subscribe(request)
+	return n.selectClient(request.Parent).Subscribe(request)
+}
+
+func (n *socketNetwork) keepLink(parent netip.AddrPort) {
+	n.selectClient(parent).KeepConnection(parent)
+}
+
+func (n *socketNetwork) selectClient(parent netip.AddrPort) *relaylink.Client {
+	if parent.Addr().Unmap().Is4() == n.options.LocalAddress.Unmap().Is4() {
+		return n.local.client
 	}
-	return n.wildcard.client.Subscribe(request)
+	return n.wildcard.client
 }
 
 func (n *socketNetwork) runLinks(ctx context.Context) error {

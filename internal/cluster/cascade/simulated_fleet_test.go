@@ -85,6 +85,8 @@ type node struct {
 	snapshot atomic.Pointer[membership.Snapshot]
 	routes   *route.Table
 	handlers [256]func([]byte)
+	// keptLinks has the arguments of keepLink as its keys.
+	keptLinks sync.Map
 
 	isMarkedIsolated, isDraining    atomic.Bool
 	sentMessageCount, sentByteCount atomic.Int64
@@ -319,6 +321,8 @@ func (n *node) openSession(request relaylink.Request) parentSession {
 	go s.run(ctx)
 	return s
 }
+
+func (n *node) keepLink(parent netip.AddrPort) { n.keptLinks.Store(parent, true) }
 
 func (*node) runLinks(context.Context) error { return errors.ErrUnsupported }
 

@@ -20,7 +20,8 @@ type ClientOptions struct {
 	Logger *slog.Logger
 }
 
-// Client holds a child relay's connections to its parents. One goroutine calls all methods but Subscribe.
+// Client holds a child relay's connections to its parents. One goroutine calls all methods but Subscribe and
+// KeepConnection.
 type Client struct {
 	options     ClientOptions
 	connections map[connectionID]*clientConnection
@@ -28,8 +29,9 @@ type Client struct {
 	latestConnections map[netip.AddrPort]*clientConnection
 
 	mutex sync.Mutex
-	// unassigned subscriptions get their connection in the next Poll.
-	unassigned []*Subscription
+	// unassigned subscriptions and keptParents get their connection in the next Poll.
+	unassigned  []*Subscription
+	keptParents []netip.AddrPort
 }
 
 // NewClient returns a Client without connections.
@@ -46,6 +48,14 @@ func (c *Client) Subscribe(request Request) *Subscription {
 	subscription := &Subscription{request: request}
 	c.enqueueSubscription(subscription)
 	return subscription
+}
+
+// KeepConnection opens a connection to parent if there is none. It then lasts as if a subscription had just ended.
+func (c *Client) KeepConnection(parent netip.AddrPort) {
+	c.mutex.Lock()
+	c.keptParents = append(c.keptParents, parent)
+	c.mutex.Unlock()
+	c.options.Wake()
 }
 
 func (c *Client) enqueueSubscription(subscription *Subscription) {
@@ -74,9 +84,12 @@ func (c *Client) HandleDatagram(now, receiveTime time.Time, datagram []byte) {
 // Poll sends what is due, and returns the next deadline or the zero time.
 func (c *Client) Poll(now time.Time) (deadline time.Time) {
 	c.mutex.Lock()
-	unassigned := c.unassigned
-	c.unassigned = nil
+	unassigned, keptParents := c.unassigned, c.keptParents
+	c.unassigned, c.keptParents = nil, nil
 	c.mutex.Unlock()
+	for _, parent := range keptParents {
+		c.findOrOpenConnection(now, parent).lastUseTime = now
+	}
 	for _, subscription := range unassigned {
 		c.findOrOpenConnection(now, subscription.request.Parent).addSubscription(now, subscription)
 	}

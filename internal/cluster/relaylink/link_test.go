@@ -78,6 +78,19 @@ func TestOnlyTheFirstShowNeedsAHandshake(t *testing.T) {
 	}
 }
 
+func TestKeptConnectionSparesTheFirstShowItsHandshake(t *testing.T) {
+	p := newNetwork(t, 1).addPair(backboneRTT)
+	for range 3 {
+		p.client.KeepConnection(netip.MustParseAddrPort("192.0.2.1:1"))
+		p.run(unusedTimeout / 2)
+	}
+	subscribeTime := p.Now()
+	show := p.addShow(1).subscribe(validToken)
+	p.run(time.Second)
+	show.requireLive(t)
+	requireAtMost(t, "first frame", show.firstFrameTime.Sub(subscribeTime), backboneRTT+5*step)
+}
+
 func TestShowsShareFullPacketsUnderDistinctIndexes(t *testing.T) {
 	const showCount, seconds = 20, 3
 	p := newNetwork(t, 1).addPair(backboneRTT)

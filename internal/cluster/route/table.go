@@ -78,6 +78,19 @@ func (t *Table) ListLive(now time.Time) (live []Entry) {
 	return live
 }
 
+// CountLiveShows returns the number of live routes of each origin that has one.
+func (t *Table) CountLiveShows(now time.Time) map[*Origin]int {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	counts := map[*Origin]int{}
+	for _, stored := range t.entries {
+		if entry := t.addAliveTime(stored); entry.IsLive(now) {
+			counts[entry.Origin]++
+		}
+	}
+	return counts
+}
+
 // CountRoutes includes the dead ones.
 func (t *Table) CountRoutes() int {
 	t.mutex.RLock()
