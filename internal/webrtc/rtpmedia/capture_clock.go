@@ -6,7 +6,8 @@ import "github.com/liverelay/liverelay/internal/media"
 const (
 	// A timestamp step is a discontinuity if it is below -maxBackwardStep, or exceeds by maxForwardStep the time
 	// between the arrivals plus the previous frame's lateness. An encoder may hold that frame throughout a pause.
-	maxBackwardStep = 500_000
+	// Streams with B-frames are rejected, so only the jitter of an encoder's timestamps explains a backward step.
+	maxBackwardStep = 20_000
 	maxForwardStep  = 3_000_000
 	// minCorrection is above the noise of sender reports, and below a noticeable lip sync error.
 	minCorrection = 10_000
