@@ -228,5 +228,5 @@ func (c *Client) GetStatistics() rtpmedia.SenderStatistics {
 	if len(c.layers.layers) == 0 {
 		return rtpmedia.SenderStatistics{}
 	}
-	return c.layers.layers[0].sender.GetStatistics()
+	return c.layers.senders[0].GetStatistics()
 }

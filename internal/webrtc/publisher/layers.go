@@ -19,7 +19,6 @@ const (
 type layer struct {
 	source source.Source
 	stream *media.Stream
-	sender *rtpmedia.Sender
 }
 
 // layerSet is the transport.Endpoint of a host: one source and one sender per accepted layer.
@@ -29,6 +28,8 @@ type layerSet struct {
 	// layers is empty, and audio nil, until the first Poll.
 	layers []layer
 	audio  *rtpmedia.AudioRepairer
+	// senders is parallel to layers.
+	senders []*rtpmedia.Sender
 }
 
 func (*layerSet) HandleRTP(time.Time, []byte) {}
@@ -37,8 +38,8 @@ func (s *layerSet) HandleRTCP(now time.Time, packet []byte) {
 	if s.audio != nil {
 		s.audio.HandleRTCP(packet)
 	}
-	for _, layer := range s.layers {
-		layer.sender.HandleRTCP(now, packet)
+	for _, sender := range s.senders {
+		sender.HandleRTCP(now, packet)
 	}
 }
 
@@ -49,9 +50,8 @@ func (s *layerSet) Poll(now time.Time, writer transport.PacketWriter) (deadline 
 	s.audio.StartPoll(writer)
 	for _, layer := range s.layers {
 		deadline = transport.PickEarlier(deadline, layer.captureFrames(now))
-		deadline = transport.PickEarlier(deadline, layer.sender.Poll(now, s.audio))
 	}
-	return deadline
+	return transport.PickEarlier(deadline, rtpmedia.PollHostLayers(now, s.audio, s.senders))
 }
 
 func (s *layerSet) startLayers(now time.Time) {
@@ -64,7 +64,8 @@ func (s *layerSet) startLayers(now time.Time) {
 		stream := media.NewStream()
 		sender := rtpmedia.NewHostSender(now, parameters, stream, rtpmedia.HostOptions{MaxPacketSize: s.options.PacketBytes, RID: rid})
 		s.options.Sources[index].Restart(now)
-		s.layers = append(s.layers, layer{s.options.Sources[index], stream, sender})
+		s.layers = append(s.layers, layer{s.options.Sources[index], stream})
+		s.senders = append(s.senders, sender)
 		// The first layer's sender owns the audio and the transport-wide sequence numbers.
 		parameters.Audio.Enabled, parameters.Video.TransportCC = false, false
 		parameters.Video.SSRC += ssrcsPerLayer

@@ -1,6 +1,7 @@
 package rtpmedia
 
 import (
+	"math"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/congestion"
@@ -43,6 +44,10 @@ type congestionController struct {
 	probe capacityProbe
 	// streamRate is the rate of the show's largest rendition. minRate is a host's floor.
 	streamRate, minRate float64
+	// uplinkRate is a host's pacing rate once its uplink has been measured, and 0 until then.
+	uplinkRate float64
+	// untrackedSize is what a host's other layers have sent since the latest tracked packet. The next one stands for it.
+	untrackedSize int
 
 	// unacknowledged ends before nextSequence, the next transport-wide sequence number.
 	unacknowledged                 deque.Deque[unacknowledgedPacket]
@@ -86,6 +91,8 @@ func (c *congestionController) getCapacity() float64 {
 
 func (c *congestionController) getPacingRate() float64 {
 	switch {
+	case c.uplinkRate > 0:
+		return c.uplinkRate
 	case c.minRate > 0:
 		return max(c.minRate, streamRateHeadroom*c.streamRate)
 	case c.probe.remainingCount > 0:
@@ -101,7 +108,9 @@ func (c *congestionController) getBurstSize() int {
 	const minBurstDuration, maxBurstDuration = 5 * time.Millisecond, 25 * time.Millisecond
 	rate := c.getPacingRate()
 	size := min(c.path.BurstSize(), maxBurstSize, int(rate*maxBurstDuration.Seconds()))
-	if !c.hasFeedback {
+	if c.uplinkRate > 0 {
+		size = 0 // Audio waits behind one burst of each layer.
+	} else if !c.hasFeedback {
 		// The rate is a guess, which may fill the queue by itself.
 		size = min(size, maxBurstSize-udpio.SafeDatagramSize)
 	}
@@ -150,6 +159,7 @@ func (c *congestionController) recordPacket(now time.Duration, size int, isTrack
 	if c.unacknowledged.Len() == maxUnacknowledgedPackets {
 		c.popPacket()
 	}
+	size, c.untrackedSize = min(size+c.untrackedSize, math.MaxUint16), 0
 	c.unacknowledged.PushBack(unacknowledgedPacket{congestion.Packet{SendTime: now, Size: uint16(size), Backlogged: c.isBacklogged}, videoSequence})
 	c.nextSequence++
 	c.inFlightBytes += size
