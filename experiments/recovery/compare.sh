@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs TestNoticedFaults on variants of the SDK's recovery. journal/recovery-timing.md has the results.
+# Runs TestNoticedFaults on variants of the SDK's recovery. journal/recovery-timing.md and conditional-resume.md have the results.
 # Usage: experiments/recovery/compare.sh TRIAL_COUNT FAULT_PATTERN VARIANT[+VARIANT]...
 set -euo pipefail
 cd "$(dirname "$0")/../.."
@@ -8,11 +8,11 @@ viewer=internal/native/viewer
 # Each variant is a file and a sed expression.
 declare -A variants=(
   [no-credit]="internal/relay/native/path.go s/p.state = pathProven//"
-  [no-wait]="$viewer/move_timing.go s/maxRelayPause = 340/maxRelayPause = 0/"
+  [no-wait]="$viewer/move_timing.go s/Pause = [0-9]* /Pause = 0 /"
   [long-wait]="$viewer/move_timing.go s/maxRelayPause = 340/maxRelayPause = 450/"
-  [no-speculation]="$viewer/move_timing.go s/r.startSpeculativeResume(now)//"
-  [always-speculate]="$viewer/move_timing.go s/if bufferLevel > 0 .*/if true {/"
-  [restart-at-once]="$viewer/move_timing.go /r.earliestRestartTime =/d"
+  [no-speculation]="$viewer/move_timing.go s/targetCount, max(min/0*targetCount, max(min/"
+  [no-condition]="$viewer/move_timing.go s/SilentRelay: r.relay.id/SilentRelay: 0/"
+  [one-target]="$viewer/move_timing.go s/targetCount = 2/targetCount = 1/"
   [never-decline]="$viewer/resume.go s/if t.isSpeculative .*/if false {/"
   [one-copy]="$viewer/restart.go s/copyCount = paddedCopyCount/copyCount = 1/"
   [eight-copies]="$viewer/restart.go s/copyCount = paddedCopyCount/copyCount = 8/"

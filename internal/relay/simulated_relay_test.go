@@ -110,12 +110,17 @@ func (r *simulatedRelay) HandleMessages(kind byte, handle func([]byte)) { r.hand
 // SendMessage drops the cascade's messages, whose handlers read the real clock.
 func (r *simulatedRelay) SendMessage(to ids.RelayID, kind byte, payload []byte) {
 	isReport := kind == membership.KindEpochReport && r.defect != defectDropsEpochReports
-	if kind != membership.KindEpochStarted && !isReport {
+	isLiveness := kind == membership.KindLivenessQuery || kind == membership.KindLivenessReply
+	if kind != membership.KindEpochStarted && !isReport && !isLiveness {
 		return
 	}
 	for _, receiver := range r.relays {
 		if receiver.member.ID == to && r.hasPassed(r.gossipEnd) && r.hasPassed(receiver.gossipEnd) {
-			r.ScheduleEvent(time.Millisecond, func() {
+			delay := time.Millisecond
+			if isLiveness {
+				delay = max(delay, receiver.pauseEnd.Sub(r.GetTime()))
+			}
+			r.ScheduleEvent(delay, func() {
 				if receiver.process != nil {
 					receiver.handlers[kind](payload)
 				}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 const (
@@ -138,7 +139,9 @@ func (c *collector) addIncidentSamples(viewer *record.Viewer, current *incident)
 	}
 	var hasReconnected, hasFullHandshake bool
 	for _, attempt := range tap.Attempts {
-		if attempt.Kind != record.AttemptRestart && attempt.StartTime > admission.AnswerTime && current.explainsMoment(attempt.StartTime) {
+		// A conditional resume that was declined has spent no ticket and done no handshake, like a probe.
+		isProbe := attempt.Kind == record.AttemptResume && attempt.Status == control.StatusPathChanged
+		if attempt.Kind != record.AttemptRestart && !isProbe && attempt.StartTime > admission.AnswerTime && current.explainsMoment(attempt.StartTime) {
 			hasReconnected = true
 			hasFullHandshake = hasFullHandshake || attempt.Kind == record.AttemptJoin && attempt.FirstReplyTime != record.Never
 		}

@@ -46,6 +46,7 @@ type Request struct {
 	RTT           time.Duration
 	// PreviousRelays may hold earlier epochs of the session.
 	PreviousRelays []ids.RelayID
+	Condition      ResumeCondition
 
 	// Check and restart.
 	Connection ConnectionID
@@ -86,7 +87,8 @@ func (r *Request) EncodeInto(buffer []byte, key Key, minimumSize int) []byte {
 	case KindPadding:
 	}
 	// Empty fields at the end have no bytes.
-	hasMaxBitrate := r.MaxBitrate > 0 && r.startsSender()
+	hasCondition := r.Kind == KindResume && r.Condition.IsSet()
+	hasMaxBitrate := r.MaxBitrate > 0 && r.startsSender() || hasCondition
 	if len(r.AddressProofs) > 0 || r.Pass != nil || hasMaxBitrate {
 		body = appendAddressProofs(body, r.AddressProofs)
 	}
@@ -97,6 +99,9 @@ func (r *Request) EncodeInto(buffer []byte, key Key, minimumSize int) []byte {
 	}
 	if hasMaxBitrate {
 		body = binary.BigEndian.AppendUint32(body, r.MaxBitrate)
+	}
+	if hasCondition {
+		body = appendResumeCondition(body, r.Condition)
 	}
 	message := beginMessage(buffer, typeRequest, r.Transaction, body, r.DTLS, minimumSize)
 	if r.PassSecret != nil {
@@ -142,6 +147,9 @@ func (r *Request) Parse(datagram []byte) error {
 	}
 	if r.startsSender() && len(body.input) >= 4 {
 		r.MaxBitrate = body.readUint32()
+	}
+	if r.Kind == KindResume {
+		r.Condition = body.readResumeCondition()
 	}
 	return body.getError()
 }

@@ -35,8 +35,10 @@ func drawMilliseconds(random *rand.Rand, low, high float64) time.Duration {
 	return time.Duration(link.InterpolateLogUniform(low, high, random.Float64()) * float64(time.Millisecond))
 }
 
+// runUntilResume returns once a resume is pending and a relay has offered capacity.
 func (s *simulation) runUntilResume() {
-	for endTime := s.Now().Add(3 * time.Second); !s.engine.resumer.isActive() && s.Now().Before(endTime); {
+	hasOffer := func() bool { return s.engine.recovery != nil && !s.engine.recovery.regionOfferTime.IsZero() }
+	for endTime := s.Now().Add(3 * time.Second); (!s.engine.resumer.isActive() || !hasOffer()) && s.Now().Before(endTime); {
 		s.runFor(time.Millisecond)
 	}
 }

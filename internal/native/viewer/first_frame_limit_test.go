@@ -52,7 +52,7 @@ func TestKnownIssueResumeWhileAllFeedsTrail(t *testing.T) {
 	}
 	s.runFor(3 * time.Second)
 	s.relays[0].isUnreachable = true
-	startTime := s.runUntilResumeAttempt().Time
+	startTime := s.runUntilUnconditionalResume().Time
 	s.runFor(cleanRTT + slack)
 	var err error
 	if s.connected.Request != control.KindResume {

@@ -42,7 +42,7 @@ func TestQueuedResumeCausesNoSecondResumeAndFewProbes(t *testing.T) {
 	s.dropDatagram = nil
 	s.runFor(2 * time.Second)
 	s.requirePlaying(1, 1)
-	s.requireResumeAttempts(1)
+	s.requireSpentTickets(1)
 	if expected := int(queueDelay/retransmitInterval) + 2; probeCount > expected {
 		s.failf("sent %d probes beside the pending resume, expected at most %d", probeCount, expected)
 	}
@@ -75,7 +75,7 @@ func TestUnneededResumeDoesNotDelayTheNextRecovery(t *testing.T) {
 	s := startPlaying(t)
 	isLostResume := func(d queuedDatagram) bool { return isRequest(d.data, control.KindResume) }
 	s.dropDatagram = func(d queuedDatagram) bool { return d.relay == s.relays[0] || isLostResume(d) }
-	unneededTarget := s.findRelay(s.runUntilResumeAttempt().Path.Remote)
+	unneededTarget := s.findRelay(s.runUntilUnconditionalResume().Path.Remote)
 	s.dropDatagram = func(d queuedDatagram) bool { return d.relay == unneededTarget && isLostResume(d) }
 	s.runFor(1200 * time.Millisecond)
 	if s.engine.recovery != nil || !s.engine.resumer.isActive() {
@@ -113,7 +113,7 @@ func TestSpeculativeResumeGetsMoreTimeWhileProbesAreLate(t *testing.T) {
 	s.dropDatagram = nil
 	s.runFor(3 * time.Second)
 	s.requirePlaying(1, 1)
-	s.requireResumeAttempts(1)
+	s.requireSpentTickets(1)
 }
 
 func TestBusyRelaysAnswerOverTCPCausesNoChangeOfTransport(t *testing.T) {
@@ -128,7 +128,7 @@ func TestBusyRelaysAnswerOverTCPCausesNoChangeOfTransport(t *testing.T) {
 	s.dropDatagram = nil
 	s.runFor(2 * time.Second)
 	s.requirePlaying(1, 1)
-	if resume := s.requireResumeAttempts(1)[0]; resume.Path.TCP {
+	if resume := s.requireSpentTickets(1)[0]; resume.Path.TCP {
 		s.failf("the viewer resumed over TCP, expected UDP")
 	}
 }
@@ -157,6 +157,7 @@ func TestResumeAtARelayThatHasJustDiedIsReplaced(t *testing.T) {
 		}
 		s.engine.SetRegions(s.config.Regions[:1])
 		s.relays[0].isUnreachable, s.relays[1].isUnreachable = true, true
+		s.dropDatagram = isConditionalResume
 		for s.engine.transactions.find(isAwaitedResume) == nil {
 			s.runUntilResumeAttempt()
 		}

@@ -70,7 +70,7 @@ func (d *leadDetector) startGap(frameTime time.Time) {
 
 // scheduleFirstRound makes the probes arrive when a working relay leads by minRelayLead.
 func (d *leadDetector) scheduleFirstRound(gapStartTime time.Time) {
-	d.roundTime = gapStartTime.Add(max(minRelayLead+trailMargin-d.engine.network.rtt(), minFeedGap))
+	d.roundTime = gapStartTime.Add(max(minRelayLead+control.TrailMargin-d.engine.network.rtt(), minFeedGap))
 }
 
 // recordRecovery keeps a gap that the viewer's link or previous relay has caused from counting against this relay.
@@ -102,7 +102,7 @@ func (d *leadDetector) startRound(now time.Time) {
 
 func (d *leadDetector) recordProbeAnswer(now time.Time, relay target, response *control.Response) {
 	lead := response.NewestVideoTime - d.engine.playout.NewestVideoTime()
-	isLeading := response.Activity == control.ShowActive && lead >= minRelayLead && lead < maxTrail
+	isLeading := response.Activity == control.ShowActive && lead >= minRelayLead && lead < control.MaxTrail
 	if d.roundCount > 0 && d.decisionTime.IsZero() && response.Status == control.StatusOK && isLeading {
 		d.leader, d.decisionTime = relay, now.Add(leadDecisionDelay)
 	}

@@ -6,57 +6,79 @@ import (
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
-// journal/recovery-timing.md has the measurements behind these values.
+// journal/recovery-timing.md and journal/conditional-resume.md have the measurements behind these values.
 const (
 	// maxRelayPause is the longest silence that a viewer tolerates while other relays answer. It covers a pause
 	// of 200 ms, a batch of 2 frames before it, and the relay's backlog after it. Any more is taken from the time
 	// that other relays have for the herd of a crash.
 	maxRelayPause = 340 * time.Millisecond
+	// maxQueriedPause replaces it for a conditional resume, whose target hears the relay before that backlog.
+	maxQueriedPause = 280 * time.Millisecond
 	// A resume brings the next frame after one round trip and resumeMargin, for the store and the frame's transfer.
 	resumeMargin = 100 * time.Millisecond
 	// A viewer waits for a silent relay only while its buffer also covers repairRoundTrips after the resume.
 	repairRoundTrips = 2
 	// A resume waits in the relay's socket, in its queue and for the store, and a probe only in the socket.
 	lateAnswerFactor = 2
+	// hedgeStagger separates two redemptions of one ticket. Simultaneous ones can each get one replica, and both fail.
+	hedgeStagger = 20 * time.Millisecond
+	// provenCopyCount applies where a credit should replace the copies' budget. More would delay the restart.
+	provenCopyCount = 2
+	// lateResumeDelay is how long a relay that answers probes may hold a resume before it gets a hedge.
+	lateResumeDelay = 150 * time.Millisecond
 )
 
-// planMove spends the viewer's buffer at the start of a silence. A long buffer gives the relay time to return. One
-// that would not outlast the probes' round trip gets a resume at once.
+// planMove spends the viewer's buffer at the start of a silence. A long buffer gives the relay time to return.
 func (r *recovery) planMove(now time.Time) {
 	e := r.engine
-	rtt := e.network.rtt()
+	rtt, silence := e.network.rtt(), now.Sub(e.current.inputTime)
 	bufferLevel := e.playout.BufferLevel(now)
 	spareTime := bufferLevel - rtt - resumeMargin
-	remainingPause := maxRelayPause - now.Sub(e.current.inputTime)
-	r.earliestMoveTime = now.Add(min(spareTime-repairRoundTrips*rtt, remainingPause))
+	maxWait := spareTime - repairRoundTrips*rtt
+	r.earliestMoveTime = now.Add(min(maxWait, maxRelayPause-silence))
 	// A relay that has announced a delay is more likely late than dead, and its neighbours may be too.
-	if e.estimateRelayDelay(now) == 0 && bufferLevel > 0 && spareTime < rtt+r.answerMargin() {
-		r.startSpeculativeResume(now)
-	}
-}
-
-// startSpeculativeResume sends a resume to the best alternate, without knowing that the link works. It is not
-// retransmitted, so that an outage ends with a restart. It never takes the last tickets.
-func (r *recovery) startSpeculativeResume(now time.Time) {
-	e := r.engine
-	hasSpareTicket := e.session.canResume(now) && e.session.countTickets() >= control.MinTicketCount
-	targets := r.listProbeTargets(now)
-	if !hasSpareTicket || e.resumer.isActive() || len(targets) == 0 || targets[0].id == 0 {
+	if e.estimateRelayDelay(now) > 0 || bufferLevel <= 0 {
 		return
 	}
-	t := e.resumer.start(now, targets[0])
-	t.isSpeculative = true
-	t.expiry = now.Add(resumeTimeout)
-	r.earliestRestartTime = now.Add(e.network.rtt() + r.answerMargin())
+	// A buffer that would not outlast the probes' round trip leaves no time to find that the first target is dead too.
+	targetCount := 1
+	if spareTime < rtt+r.answerMargin() {
+		targetCount = 2
+	}
+	r.startSpeculativeResumes(now, targetCount, max(min(maxWait, maxQueriedPause-silence-rtt), 0))
+}
+
+// startSpeculativeResumes offers one ticket to the best alternates, without knowing that the link works, on the condition
+// that the relay does not answer them within hold. The resumes are not retransmitted, so that an outage ends with a
+// restart. They never take the last tickets.
+func (r *recovery) startSpeculativeResumes(now time.Time, targetCount int, hold time.Duration) {
+	e := r.engine
+	if !e.session.canResume(now) || e.session.countTickets() < control.MinTicketCount ||
+		e.transactions.find(isPendingResume) != nil {
+		return
+	}
+	e.transactions.remove(now, isSpeculativeResume) // Those of an earlier silence.
+	targets := r.listProbeTargets(now)
+	for index, relay := range targets[:min(targetCount, len(targets))] {
+		if relay.id == 0 || relay.id == r.relay.id || index > 0 && relay.id == targets[0].id {
+			return
+		}
+		t := e.resumer.makeResume(relay)
+		t.isSpeculative, t.expiry = true, now.Add(maxAnswerDelay)
+		t.request.Condition = control.ResumeCondition{SilentRelay: r.relay.id, Hold: hold, NewestVideoTime: e.playout.NewestVideoTime()}
+		if len(e.proofs.list) > 0 {
+			t.copyCount = provenCopyCount
+		}
+		e.transactions.start(now, t).sendTime = now.Add(time.Duration(index) * hedgeStagger)
+		e.session.shareTicket(t.request.Epoch)
+	}
 }
 
 // confirmSpeculativeResume makes a speculative resume at relay, which has answered a probe, an ordinary one.
 func (r *recovery) confirmSpeculativeResume(now time.Time, relay target) {
 	for _, t := range r.engine.transactions.pending {
-		if t.isSpeculative && !t.isAnswered && t.request.Target == relay.id {
-			t.isSpeculative = false
-			t.expiry = time.Time{}
-			r.engine.resumer.repeatOnPresentPath(now, t)
+		if isSpeculativeResume(t) && t.request.Target == relay.id {
+			r.engine.resumer.awaitAnswer(now, t)
 		}
 	}
 }
@@ -65,10 +87,23 @@ func (r *recovery) confirmSpeculativeResume(now time.Time, relay target) {
 // first probe's answer is late too, and the relay gets lateAnswerFactor times that lateness.
 func (r *recovery) awaitsSpeculativeResume(now time.Time) bool {
 	e := r.engine
-	t := e.transactions.find(func(t *transaction) bool { return t.isSpeculative && !t.isAnswered })
-	if t == nil || t.subject.StartTime.Before(r.startTime) {
+	t := e.transactions.find(isSpeculativeResume)
+	if t == nil || t.subject.StartTime.Before(r.startTime) || now.Sub(t.subject.StartTime) > resumeTimeout {
 		return false
 	}
 	lateness := r.linkTime.Sub(t.subject.StartTime) - t.request.RTT
 	return now.Sub(r.linkTime) < lateAnswerFactor*lateness
+}
+
+// hedgeLateResume offers the ticket of the only awaited resume to relay too, once that resume is late. The store admits
+// one of them, so only one relay sends media. Late probes show that all relays are busy, and postpone the hedge.
+func (r *recovery) hedgeLateResume(now time.Time, relay target) {
+	e := r.engine
+	t, rtt := e.transactions.find(isAwaitedResume), e.network.rtt()
+	delay := t.request.Condition.Hold + rtt + lateResumeDelay + lateAnswerFactor*max(r.probeDelay-rtt, 0)
+	isLate := now.Sub(pickLater(t.subject.StartTime, r.linkTime)) >= delay
+	if isLate && !t.isHedged && e.estimateRelayDelay(r.startTime) == 0 && e.session.shareTicket(t.request.Epoch) {
+		hedge := e.transactions.start(now, e.resumer.makeResume(relay))
+		t.isHedged, hedge.isHedged = true, true
+	}
 }

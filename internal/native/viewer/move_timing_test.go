@@ -24,20 +24,11 @@ func (s *simulation) silenceFirstRelay(duration time.Duration) {
 	s.dropDatagram = nil
 }
 
-func (s *simulation) requireResumeAttempts(expected int) []Event {
-	s.t.Helper()
-	attempts := s.listEvents(EventAttemptStarted, control.KindResume)
-	if len(attempts) != expected {
-		s.failf("started %d resumes, expected %d", len(attempts), expected)
-	}
-	return attempts
-}
-
 func TestShortSilenceOfARelayCausesNoResume(t *testing.T) {
 	s := startPlayingAtRTT(t, 25*time.Millisecond)
 	s.silenceFirstRelay(250 * time.Millisecond)
 	s.runFor(2 * time.Second)
-	s.requireResumeAttempts(0)
+	s.requireSpentTickets(0)
 	s.requireSeamless()
 }
 
@@ -46,39 +37,81 @@ func TestLongPathResumesWithoutWaitingForProbes(t *testing.T) {
 	s.relays[0].isUnreachable = true
 	s.runFor(3 * time.Second)
 	s.requirePlaying(1, 1)
-	s.requireResumeAttempts(1)
+	s.requireSpentTickets(1)
 	detectionTime := s.listEvents(EventInterrupted, control.KindJoin)[0].Time
 	s.requireFirstPacketBy(control.KindResume, detectionTime.Add(longRTT+slack))
 }
 
-func TestSpeculativeResumeAtADeadRelayDelaysNothing(t *testing.T) {
-	s := startPlayingAtRTT(t, longRTT)
-	s.relays[0].isUnreachable, s.relays[1].isUnreachable = true, true
-	s.runFor(3 * time.Second)
-	s.requirePlaying(1, 1)
-	if attempts := s.requireResumeAttempts(2); attempts[1].Time.Sub(attempts[0].Time) > longRTT*5/4 {
-		s.failf("the second resume did not follow the first probe's answer")
+func TestCrashIsAnsweredInOneRoundTripAfterAPause(t *testing.T) {
+	for _, rtt := range []time.Duration{25 * time.Millisecond, 55 * time.Millisecond, 110 * time.Millisecond} {
+		s := startPlayingAtRTT(t, rtt)
+		s.relays[0].isUnreachable = true
+		deadline := s.Now().Add(maxQueriedPause + rtt/2 + slack)
+		s.runFor(3 * time.Second)
+		s.requirePlaying(1, 1)
+		s.requireFirstPacketBy(control.KindResume, deadline)
+		if resumes := s.requireSpentTickets(1); len(resumes) != 1 {
+			s.failf("RTT %v: started %d resumes, expected 1", rtt, len(resumes))
+		}
 	}
 }
 
-func TestTunnelSpendsOneSpeculativeTicketAndEndsWithARestart(t *testing.T) {
+func TestSpeculativeResumeAtADeadRelayDelaysNothing(t *testing.T) {
+	// The hedge replaces one dead target, and the first probe's answer two.
+	for deadCount, maxDelay := range map[int]time.Duration{1: hedgeStagger, 2: longRTT * 5 / 4} {
+		s := startPlayingAtRTT(t, longRTT)
+		for _, relay := range s.relays[:1+deadCount] {
+			relay.isUnreachable = true
+		}
+		s.runFor(3 * time.Second)
+		s.requirePlaying(1, 1)
+		s.requireFirstPacketBy(control.KindResume, s.requireSpentTickets(1)[0].Time.Add(maxDelay+longRTT+slack))
+	}
+}
+
+func TestTunnelsSpendNoTicketAndEndWithARestart(t *testing.T) {
 	s := startPlayingAtRTT(t, longRTT)
-	s.runOffline(5 * time.Second)
-	s.runFor(3 * time.Second)
-	s.requirePlaying(1, 0)
-	s.requireResumeAttempts(1)
+	for range modelWindowSize {
+		s.runOffline(5 * time.Second)
+		s.runFor(3 * time.Second)
+		s.requirePlaying(1, 0)
+	}
+	s.requireSpentTickets(0)
 }
 
 func TestSpeculativeResumeIsDeclinedWhenTheRelayReturns(t *testing.T) {
 	s := startPlayingAtRTT(t, longRTT)
+	s.relays[0].ignoresQueries = true
 	s.silenceFirstRelay(200 * time.Millisecond)
 	s.runFor(3 * time.Second)
 	s.requirePlaying(1, 0)
-	s.requireResumeAttempts(1)
+	s.requireSpentTickets(1)
 	connections := s.relays[1].connections
 	if len(s.listEvents(EventAbandoned, control.KindResume)) != 1 || !connections[len(connections)-1].isClosed {
 		s.failf("expected the viewer to leave the speculative connection, once")
 	}
+}
+
+func TestLateResumeIsHedgedWithItsTicket(t *testing.T) {
+	s := startPlaying(t)
+	s.relays[0].isUnreachable = true
+	s.dropDatagram = func(d queuedDatagram) bool { return d.relay == s.relays[1] && isRequest(d.data, control.KindResume) }
+	s.runFor(3 * time.Second)
+	s.requirePlaying(1, 1)
+	s.requireSeamless()
+	if resumes := s.requireSpentTickets(1); len(resumes) != 2 {
+		s.failf("started %d resumes, expected 2", len(resumes))
+	}
+}
+
+// Two offers that reach the replicas in opposite orders spend the ticket, and neither is admitted.
+func TestSplitVoteOfTheStoreCostsNoFullHandshake(t *testing.T) {
+	s := startPlayingAtRTT(t, longRTT)
+	s.relays[0].isUnreachable = true
+	s.redeemedEpochs[s.engine.session.id] = 1
+	s.runFor(3 * time.Second)
+	s.requirePlaying(1, 1)
+	s.requireSpentTickets(2)
 }
 
 func TestDeadUplinkIsNoticedJustAfterARestart(t *testing.T) {

@@ -59,7 +59,7 @@ func TestFaultsThatTheViewerDoesNotSee(t *testing.T) {
 			s.requirePlaying(test.joinCount, test.resumeCount)
 			s.requireSeamless()
 			if s.connected.Request == control.KindResume {
-				s.requireFirstPacketBy(control.KindResume, s.connected.StartTime.Add(cleanRTT+slack))
+				s.requireFirstPacketBy(control.KindResume, s.connected.StartTime.Add(s.getHold(s.connected)+cleanRTT+slack))
 				if !slices.Contains(s.previousRelays, s.relays[0].id) || s.engine.GetStatistics().TicketCount != modelWindowSize {
 					s.failf("previous relays = %v, statistics = %+v", s.previousRelays, s.engine.GetStatistics())
 				}
@@ -110,9 +110,7 @@ func TestTunnelNeedsNoFullHandshake(t *testing.T) {
 			s.runFor(2 * time.Second)
 			s.requirePlaying(1, resumeCount)
 			s.requireFirstPacketBy(s.connected.Request, deadline)
-			if count := len(s.listEvents(EventAttemptStarted, control.KindResume)); count != resumeCount {
-				s.failf("a tunnel of %v spent %d tickets", duration, count)
-			}
+			s.requireSpentTickets(resumeCount)
 		}
 	}
 }

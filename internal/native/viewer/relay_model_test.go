@@ -2,6 +2,7 @@ package viewer
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
@@ -48,6 +49,8 @@ type modelRelay struct {
 	// backboneRTT delays the relay's datagrams. The other two fields describe its region.
 	backboneRTT                            time.Duration
 	regionSpareCapacity, regionViewerCount uint32
+	// ignoresQueries makes other relays take this one for dead.
+	ignoresQueries bool
 }
 
 type modelConnection struct {
@@ -216,6 +219,8 @@ func (r *modelRelay) handleAttempt(now time.Time, source udpio.Path, request *co
 	case c != nil:
 	case r.isFull, r.refusesResumes && request.Kind == control.KindResume:
 		return &key, &control.Response{Status: control.StatusRetryAfter}
+	case request.Condition.IsSet() && r.declinesResume(request.Condition):
+		return &key, &control.Response{Status: control.StatusPathChanged}
 	case request.Kind == control.KindProbe:
 		newestTime, _ := r.stream.NewestCaptureOffset(media.FirstVideoTrack, media.LastVideoTrack)
 		return &key, &control.Response{Activity: r.describeActivity(now), NewestVideoTime: newestTime, IsUDPLate: r.isUDPLate}
@@ -235,6 +240,15 @@ func (r *modelRelay) handleAttempt(now time.Time, source udpio.Path, request *co
 	c.inputTime = now
 	c.creditPath(now, source, size, request.Continuation)
 	return &key, &control.Response{Status: c.status, Connection: c.id, Challenge: computeChallenge(source), DTLS: c.flight}
+}
+
+// declinesResume decides a condition at the end of its hold.
+func (r *modelRelay) declinesResume(condition control.ResumeCondition) bool {
+	isAlive := func(other *modelRelay) bool {
+		return other.id == condition.SilentRelay && !other.isUnreachable && !other.ignoresQueries
+	}
+	newestTime, _ := r.stream.NewestCaptureOffset(media.FirstVideoTrack, media.LastVideoTrack)
+	return slices.ContainsFunc(r.simulation.relays, isAlive) || control.IsFeedTrailing(newestTime, condition.NewestVideoTime, 0)
 }
 
 func (r *modelRelay) acceptHandshake(request *control.Request, psk []byte) *modelConnection {
@@ -334,5 +348,5 @@ func (r *modelRelay) handleRecords(now time.Time, c *modelConnection, datagram [
 		c.window.Expiry, c.window.SessionExpiry = now.Add(modelTicketLifetime), now.Add(time.Hour)
 		tickets.Sealed, tickets.Secret = r.keyring.SealTickets(c.window)
 	}
-	return &control.Response{ShowState: s.showState, DTLS: c.dtls.AppendRecord(c.dtls.AppendAck(nil), grant.Encode())}
+	return &control.Response{ShowState: s.showState, WallTime: now.Add(s.relayClockOffset), DTLS: c.dtls.AppendRecord(c.dtls.AppendAck(nil), grant.Encode())}
 }

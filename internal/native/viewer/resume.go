@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/crypto/dtls13"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
@@ -24,6 +25,8 @@ func isResume(t *transaction) bool { return t.request.Kind == control.KindResume
 
 func isPendingResume(t *transaction) bool { return isResume(t) && !t.isAnswered && !t.isSpeculative }
 
+func isSpeculativeResume(t *transaction) bool { return t.isSpeculative && !t.isAnswered }
+
 // isAwaitedResume leaves out the pending resumes of an earlier recovery, which limitLifetimes has given an expiry.
 func isAwaitedResume(t *transaction) bool { return isPendingResume(t) && t.expiry.IsZero() }
 
@@ -34,9 +37,24 @@ type resumer struct {
 
 func (r *resumer) isActive() bool { return r.engine.transactions.find(isResume) != nil }
 
+// listOffers returns the unanswered resumes with the ticket of epoch.
+func (r *resumer) listOffers(epoch ids.Epoch) (offers []*transaction) {
+	for _, t := range r.engine.transactions.pending {
+		if isResume(t) && !t.isAnswered && t.request.Epoch == epoch {
+			offers = append(offers, t)
+		}
+	}
+	return offers
+}
+
 // start spends the next ticket, which must exist, at relay.
-func (r *resumer) start(now time.Time, relay target) *transaction {
+func (r *resumer) start(now time.Time, relay target) {
+	r.engine.transactions.start(now, r.makeResume(relay))
+}
+
+func (r *resumer) makeResume(relay target) *transaction {
 	e := r.engine
+	isTicketShared := e.session.isTicketShared
 	ticket, _ := e.TakeTicket()
 	key, psk := control.DeriveResumeKeys(ticket.Secret, e.session.tokenHash, ticket.Epoch, relay.id)
 	handshake := dtls13.NewClient(psk[:])
@@ -47,7 +65,10 @@ func (r *resumer) start(now time.Time, relay target) *transaction {
 			Target: relay.id, RTT: e.network.measuredRTT, AddressProofs: e.proofs.list,
 		},
 		key: key, subject: Event{Path: path, Session: ticket.Session, Epoch: ticket.Epoch}, region: relay.region,
-		handshake: handshake,
+		handshake: handshake, isTicketShared: isTicketShared,
+	}
+	for _, other := range r.listOffers(ticket.Epoch) {
+		other.isTicketShared = true
 	}
 	t.copyCount = min(max(int(e.network.rtt()/rttPerResumeCopy), paddedCopyCount), maxResumeCopyCount)
 	if e.current != nil {
@@ -55,7 +76,14 @@ func (r *resumer) start(now time.Time, relay target) *transaction {
 	}
 	t.request.PreviousRelays = e.session.previousRelays
 	e.session.addPreviousRelay(relay.id)
-	return e.transactions.start(now, t)
+	return t
+}
+
+// awaitAnswer repeats the resume t until its relay answers, and leaves the ticket to it.
+func (r *resumer) awaitAnswer(now time.Time, t *transaction) {
+	t.isSpeculative, t.expiry = false, time.Time{}
+	r.repeatOnPresentPath(now, t)
+	r.engine.session.retireTicket(t.request.Epoch)
 }
 
 // followPath repeats the pending resumes on the present link and transport.
@@ -102,18 +130,42 @@ func (r *resumer) handleResponse(now time.Time, t *transaction, response *contro
 	e.transactions.recordAnswer(now, t, response)
 	t.expiry = now.Add(resumeTimeout)
 	isLater := func(other *transaction) bool { return isPendingResume(other) && other.request.Epoch > t.request.Epoch }
+	if response.Status == control.StatusSpent || response.Status == control.StatusNoQuorum {
+		e.session.retireTicket(t.request.Epoch)
+		for _, offer := range r.listOffers(t.request.Epoch) {
+			offer.isHedged = true
+		}
+	}
 	switch {
 	case response.Status >= control.StatusRevoked:
 		e.stop(StatusError{response.Status})
+	case response.Status == control.StatusPathChanged: // The relay has declined a conditional resume.
 	case e.recovery == nil || e.join != nil && e.join.state == joinRequesting:
+	case response.Status == control.StatusRetryAfter && t.isSpeculative: // The probes beside it get the same answer.
 	case response.Status == control.StatusRetryAfter || response.Status == control.StatusRedirect:
 		e.session.recordRefusedTicket(t.request.Epoch)
 		e.directory.learnAlternates(response.Alternates)
 		e.recovery.handleRefusedResume(now, t.subject.Path.Remote, response)
+	case response.Status == control.StatusSpent && t.isTicketShared:
+		r.handleLostOffer(now, t)
 	case e.join != nil:
 		e.recovery.postponeMove(now)
 	case e.transactions.find(isLater) == nil:
 		e.startJoin(now, &target{address: t.subject.Path.Remote, region: t.region, id: t.request.Target})
+	}
+}
+
+// handleLostOffer continues after the store has refused the ticket of t, probably because of another offer of it.
+func (r *resumer) handleLostOffer(now time.Time, t *transaction) {
+	e := r.engine
+	offers := r.listOffers(t.request.Epoch)
+	for _, offer := range offers {
+		if offer.isSpeculative {
+			r.awaitAnswer(now, offer)
+		}
+	}
+	if len(offers) == 0 {
+		e.recovery.recordCandidate(now, target{address: t.subject.Path.Remote, region: t.region, id: t.request.Target})
 	}
 }
 
@@ -124,6 +176,7 @@ func (r *resumer) finish(now time.Time, t *transaction, response *control.Respon
 		e.countDroppedDatagram()
 		return
 	}
+	e.session.retireTicket(t.request.Epoch)
 	if t.isSpeculative && (e.recovery == nil || e.recovery.isRelayHeard(now)) {
 		// The silent relay has returned. The new one would send again what has just arrived.
 		e.transactions.remove(now, func(other *transaction) bool { return other == t })
@@ -136,7 +189,6 @@ func (r *resumer) finish(now time.Time, t *transaction, response *control.Respon
 		s.addPreviousRelay(e.current.relay)
 	}
 	c.continueSession(s)
-	s.forgetRefusedTicket()
 	s.scheduleRefresh(now)
 	// No epoch at or below this one can become current again (P4).
 	e.transactions.remove(now, func(other *transaction) bool {

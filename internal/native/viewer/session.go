@@ -24,9 +24,8 @@ type session struct {
 	expiry    time.Time
 	// nextEpoch is above every epoch that a request has named.
 	nextEpoch ids.Epoch
-	// isLastTicketRefused makes the window's last ticket usable again. Earlier tickets are not reused after a
-	// refusal, because the relay may admit a later copy of the request, and the store then refuses the reuse.
-	isLastTicketRefused bool
+	// isTicketShared makes the next resume offer the ticket of nextEpoch - 1 again. The store admits one of the offers.
+	isTicketShared bool
 	// refillEpoch is nextEpoch at the latest request to replace spent tickets.
 	refillEpoch ids.Epoch
 	// refreshTime is when to request tickets, and zero for a preparation.
@@ -68,27 +67,41 @@ func (s *session) replaceID(id ids.SessionID) (previousID ids.SessionID) {
 }
 
 func (s *session) storeTickets(now time.Time, tickets control.Tickets) {
-	s.tickets, s.isLastTicketRefused = tickets, false
+	s.tickets, s.isTicketShared = tickets, false
 	s.expiry = now.Add(tickets.Lifetime)
 	s.nextEpoch = max(s.nextEpoch, tickets.FirstEpoch)
 }
 
 // getTicketEpoch returns the epoch of the ticket that the next resume spends.
 func (s *session) getTicketEpoch() ids.Epoch {
-	if s.isLastTicketRefused {
-		return s.tickets.LastEpoch
+	if s.isTicketShared {
+		return s.nextEpoch - 1
 	}
 	return s.nextEpoch
 }
 
-func (s *session) spendTicket() { s.nextEpoch, s.isLastTicketRefused = s.getTicketEpoch()+1, false }
+func (s *session) spendTicket() { s.nextEpoch, s.isTicketShared = s.getTicketEpoch()+1, false }
 
-// recordRefusedTicket notes that a relay had no capacity for the resume of epoch, which spends no ticket in the store.
-func (s *session) recordRefusedTicket(epoch ids.Epoch) {
-	s.isLastTicketRefused = s.isLastTicketRefused || epoch == s.tickets.LastEpoch
+// shareTicket makes the next resume offer the ticket of epoch again, and reports whether that is the latest ticket.
+func (s *session) shareTicket(epoch ids.Epoch) bool {
+	isLatest := epoch+1 == s.nextEpoch && s.tickets.Sealed != nil && epoch >= s.tickets.FirstEpoch
+	s.isTicketShared = s.isTicketShared || isLatest
+	return isLatest
 }
 
-func (s *session) forgetRefusedTicket()               { s.isLastTicketRefused = false }
+// retireTicket ends the sharing of the ticket of epoch, which a relay has or may have redeemed.
+func (s *session) retireTicket(epoch ids.Epoch) {
+	s.isTicketShared = s.isTicketShared && epoch+1 < s.nextEpoch
+}
+
+// recordRefusedTicket notes that a relay had no capacity for the resume of epoch, which spends no ticket in the store.
+// Only the window's last ticket is offered again, because the relay may admit a later copy of the request.
+func (s *session) recordRefusedTicket(epoch ids.Epoch) {
+	if epoch == s.tickets.LastEpoch {
+		s.shareTicket(epoch)
+	}
+}
+
 func (s *session) discardTickets()                    { s.tickets = control.Tickets{} }
 func (s *session) scheduleRefresh(deadline time.Time) { s.refreshTime = deadline }
 func (s *session) clearPreviousRelays()               { s.previousRelays = nil }

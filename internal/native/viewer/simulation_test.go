@@ -53,6 +53,10 @@ type queuedDatagram struct {
 // simulation runs one Engine against 4 home relays and 1 relay of a second region, in virtual time. It
 // fails the test whenever a packet of an old epoch reaches playout or an epoch is named twice.
 type simulation struct {
+	// conditions is indexed by the attempt numbers of resumes.
+	conditions       map[int]control.ResumeCondition
+	relayClockOffset time.Duration
+
 	t testing.TB
 	*virtualtime.Scheduler
 	config Config
@@ -182,22 +186,10 @@ func (s *simulation) recordEvent(event Event) {
 		}
 		s.connected = event
 	}
-	if event.Kind == EventAttemptStarted && event.Request == control.KindResume &&
-		slices.ContainsFunc(s.listEvents(EventAttemptStarted, control.KindResume), func(earlier Event) bool {
-			isReusable := s.allowsTicketReuse && earlier.Epoch == event.Epoch &&
-				event.Epoch == s.engine.session.tickets.LastEpoch && s.isRefused(earlier.Attempt)
-			return earlier.Session == event.Session && earlier.Epoch >= event.Epoch && !isReusable
-		}) {
-		s.failf("epoch %d is not above the earlier attempts", event.Epoch)
+	if event.Kind == EventAttemptStarted && event.Request == control.KindResume {
+		s.checkTicket(event)
 	}
 	s.events = append(s.events, event)
-}
-
-// isRefused reports whether a relay had no capacity for the resume with this attempt number.
-func (s *simulation) isRefused(attempt int) bool {
-	return slices.ContainsFunc(s.listEvents(EventAnswered, control.KindResume), func(answer Event) bool {
-		return answer.Attempt == attempt && answer.Status == control.StatusRetryAfter
-	})
 }
 
 func (s *simulation) listEvents(kind EventKind, request control.Kind) (events []Event) {
@@ -325,7 +317,11 @@ func (s *simulation) deliverDatagrams() {
 		switch {
 		case !s.isRouteUp(packet.Address):
 		case isRequest(packet.Data, control.KindResume):
-			s.resumes = append(s.resumes, queuedDatagram{route: packet.Address, data: packet.Data, dueTime: s.Now().Add(modelStoreDelay)})
+			var request control.Request
+			s.requireNoError(request.Parse(packet.Data))
+			dueTime := s.Now().Add(request.Condition.Hold + modelStoreDelay)
+			s.resumes = append(s.resumes, queuedDatagram{route: packet.Address, data: packet.Data, dueTime: dueTime})
+			slices.SortStableFunc(s.resumes, func(a, b queuedDatagram) int { return a.dueTime.Compare(b.dueTime) })
 		case packet.Direction == link.Uplink:
 			relay.handleDatagram(s.Now(), source, packet.Data)
 		case !s.isSuspended:

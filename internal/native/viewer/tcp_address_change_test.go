@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/support/testtool"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -156,6 +157,9 @@ func TestResumeOnASlowerNetworkKeepsItsTCPConnection(t *testing.T) {
 	s.dropDatagram = func(d queuedDatagram) bool {
 		if dropUDP(d) || d.direction == link.Downlink || d.relay.isUnreachable || s.Now().Sub(changeTime) > time.Second {
 			return dropUDP(d)
+		}
+		if !isRequest(d.data, control.KindProbe) {
+			return true
 		}
 		probeCount++
 		return probeCount > 1

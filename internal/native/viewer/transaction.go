@@ -51,6 +51,8 @@ type transaction struct {
 	isSpeculative bool
 	// isSurvey marks a probe of the regionSurvey.
 	isSurvey bool
+	// isTicketShared marks a resume whose ticket another resume has offered too, and isHedged one that gets no further hedge.
+	isTicketShared, isHedged bool
 	// extendedDeadline is zero unless the link has returned while a resume was pending.
 	extendedDeadline time.Time
 }

@@ -30,6 +30,8 @@ type handshakeState uint8
 const (
 	// handshakeQueued waits for public-key work or for the store. Nothing closes the connection meanwhile.
 	handshakeQueued handshakeState = iota
+	// handshakeHeld precedes handshakeQueued in a resume with a condition, until that is decided.
+	handshakeHeld
 	// handshakeAnswered has sent the server flight. A join waits for the Hello, and a resume for the client's Finished.
 	handshakeAnswered
 	handshakeFinished
@@ -79,6 +81,9 @@ func (h *handshake) reject(status control.Status) {
 	h.state = handshakeRejected
 	h.answer = control.Response{Transaction: h.transaction, Status: status}
 }
+
+// isWaiting reports whether the handshake has no answer yet.
+func (h *handshake) isWaiting() bool { return h.state == handshakeHeld || h.state == handshakeQueued }
 
 // rejection returns StatusOK unless the state is handshakeRejected.
 func (h *handshake) rejection() control.Status {

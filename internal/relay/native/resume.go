@@ -27,6 +27,8 @@ type resumeAttempt struct {
 	rtt            time.Duration
 	continuation   []byte
 	previousRelays []ids.RelayID
+	condition      control.ResumeCondition
+	arrivalTime    time.Time
 }
 
 // handleResume runs the steps that precede public-key work: the reply cache, integrity and target,
@@ -59,7 +61,9 @@ func (h *Handler) handleResume(now time.Time, request inboundRequest) {
 	c.session.Epoch = request.Epoch
 	c.session.Identity = tickets.Identity
 	c.session.Expiry = tickets.SessionExpiry
-	c.handshake.resume = &resumeAttempt{resume, request.RTT, bytes.Clone(request.Continuation), request.PreviousRelays}
+	c.handshake.resume = &resumeAttempt{
+		resume, request.RTT, bytes.Clone(request.Continuation), request.PreviousRelays, request.Condition, now,
+	}
 	if hasSlot := c.session.AcquireSlot(); !hasSlot {
 		c.refuseAttempt(now)
 		return
@@ -67,6 +71,11 @@ func (h *Handler) handleResume(now time.Time, request inboundRequest) {
 	// Otherwise one ticket could occupy any number of slots and queue entries, ahead of all joins.
 	ticketKey := formatTicketKey(tickets.Session, request.Epoch)
 	h.server.usedTickets.Add(now, ticketKey, new(request.Transaction), now.Add(ConsentTimeout))
+	if request.Condition.IsSet() {
+		c.handshake.state = handshakeHeld
+		c.session.RequestPoll()
+		return
+	}
 	h.handshakes.Push(now, admission.PriorityResume, c)
 }
 

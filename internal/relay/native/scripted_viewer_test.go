@@ -26,6 +26,7 @@ type scriptedViewer struct {
 	counter    uint32
 	grant      control.Grant
 	proofs     []control.AddressProof
+	condition  control.ResumeCondition
 }
 
 func (h *harness) newViewer() *scriptedViewer {
@@ -59,7 +60,7 @@ func (v *scriptedViewer) buildResume(epoch ids.Epoch, modifyPSK ...func(psk []by
 	v.handshake = dtls13.NewClient(psk[:])
 	request := control.Request{
 		Kind: control.KindResume, Transaction: control.NewTransactionID(0), SealedTickets: v.grant.Tickets.Sealed,
-		Epoch: epoch, Target: v.h.server.group.RelayID, DTLS: v.handshake.GetHello(), AddressProofs: v.proofs,
+		Epoch: epoch, Target: v.h.server.group.RelayID, DTLS: v.handshake.GetHello(), AddressProofs: v.proofs, Condition: v.condition,
 	}
 	return request.Encode(key, requestSize)
 }

@@ -51,6 +51,7 @@ type Server struct {
 	metrics         *metrics
 	credits         *creditIssuer
 	ownership       *epochOwnership
+	liveness        *livenessMonitor
 	// grantedAddresses is control.Grant.RelayAddresses.
 	grantedAddresses []netip.AddrPort
 	// usedTickets holds the transaction of each resume that this relay has admitted lately, by formatTicketKey.
@@ -71,6 +72,7 @@ func NewServer(group *shard.Group, options Options) *Server {
 		metrics:   newMetrics(group.Registerer),
 		credits:   newCreditIssuer(group.Registerer),
 		ownership: newEpochOwnership(group, options.Members),
+		liveness:  newLivenessMonitor(group.RelayID, options.Members),
 	}
 	if addresses := options.Members.GetSelf().MediaAddresses; len(addresses) > 1 {
 		server.grantedAddresses = addresses
@@ -124,6 +126,7 @@ func (h *Handler) RunMaintenance(now time.Time) {
 	h.handshakes.DecayOverload()
 	h.retryCancellations(now)
 	h.expireClosedConnections(now)
+	h.server.liveness.expireRecords(now)
 	h.server.ownership.registry.expireRecords(now)
 	ownership := h.server.ownership
 	ownership.ended.repeatReports(now, ownership.members.GetSnapshot(), h.server.group.SessionLifetime, ownership.sendReport)

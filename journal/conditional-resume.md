@@ -1,0 +1,1 @@
+# A probe and a resume in one round trip
