@@ -88,7 +88,8 @@ func (v *Viewer) queueCues(frame *media.Frame, presentationTime time.Time) {
 	v.fireCues(time.Now(), false)
 }
 
-// fireCues waits for the relay's time. Unless the show hasEnded, it also waits for the deadline of a frame that was
+// fireCues waits for the relay's time, and verifies it before it drops a cue as expired.
+// Unless the show hasEnded, it also waits for the deadline of a frame that was
 // presented ahead of it, as a join's first picture may be. It drops the frames of an earlier engine, whose unexpired
 // cues the next keyframe repeats.
 func (v *Viewer) fireCues(now time.Time, hasEnded bool) {
@@ -108,6 +109,9 @@ func (v *Viewer) fireCues(now time.Time, hasEnded bool) {
 			}
 		}
 		arrivalTime, _ := v.engine.ConvertToRelayTime(next.frame.ArrivalTime)
+		if !hasEnded && cue.HasExpiredMessage(next.frame, arrivalTime) && !v.engine.VerifyRelayTime(now, next.frame.ArrivalTime) {
+			return
+		}
 		for _, message := range v.cues.ReadCues(next.frame) {
 			if postTime := message.GetPostTime(); !message.IsExpired(arrivalTime) {
 				v.options.OnCue(Cue{

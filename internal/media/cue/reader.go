@@ -1,6 +1,7 @@
 package cue
 
 import (
+	"slices"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media"
@@ -32,6 +33,15 @@ func (r *Reader) ReadCues(frame *media.Frame) (due []Message) {
 
 // GetPostTime returns when the backend posted the cue, on the relays' clock.
 func (m Message) GetPostTime() time.Time { return time.UnixMilli(m.WriteTimeMillis - m.AgeMillis) }
+
+// HasExpiredMessage reports whether Message.IsExpired holds for any cue of frame.
+func HasExpiredMessage(frame *media.Frame, arrivalTime time.Time) bool {
+	messages := parseMessages(frame)
+	return slices.ContainsFunc(messages, func(message Message) bool {
+		message.WriteTimeMillis = messages[0].WriteTimeMillis
+		return message.IsExpired(arrivalTime)
+	})
+}
 
 // IsExpired reports whether the cue has expired while its frame was in a cache, so that it must not fire. arrivalTime
 // is when the player had the frame, on its relay's clock.

@@ -12,6 +12,8 @@ const (
 	clockSampleCount = 8
 	// A new path's estimate replaces the previous one from minClockSampleCount samples on.
 	minClockSampleCount = 3
+	// maxClockDrift exceeds 500 ppm over the samples of a minute.
+	maxClockDrift = 50 * time.Millisecond
 )
 
 // relayClock estimates the clock of the capture times. A sample is a relay's time at a send minus the local time of the
@@ -60,9 +62,14 @@ func (c *relayClock) setRTT(rtt time.Duration) {
 // getOffset returns the relay's time since the Unix epoch at the Receiver's origin.
 func (c *relayClock) getOffset() time.Duration { return c.bestSample + c.rtt/2 }
 
-// AddClockSample takes the relay's time in a message that has arrived at now.
-func (r *Receiver) AddClockSample(now, relayTime time.Time) {
-	r.clock.addSample(time.Duration(relayTime.UnixNano())-now.Sub(r.origin), r.path.RTT)
+// AddClockSample takes the relay's time in an answer that has arrived at now, elapsed after its request. That bounds its
+// delay, so an estimate that is further ahead dates from before a backward step of the relay's clock.
+func (r *Receiver) AddClockSample(now, relayTime time.Time, elapsed time.Duration) {
+	sample := time.Duration(relayTime.UnixNano()) - now.Sub(r.origin)
+	if r.clock.bestSample > sample+elapsed+maxClockDrift {
+		r.clock = relayClock{}
+	}
+	r.clock.addSample(sample, r.path.RTT)
 }
 
 // ConvertToRelayTime returns what the clock of the capture times read at localTime, or false before the first sample.
@@ -76,7 +83,7 @@ func (r *Receiver) handleTiming(wallTime time.Time, packet *chunk.Packet) {
 		r.statistics.InvalidPacketCount++
 		return
 	}
-	r.AddClockSample(wallTime, time.Unix(0, int64(timing.SendTime)))
+	r.clock.addSample(timing.SendTime-wallTime.Sub(r.origin), r.path.RTT)
 	r.presentationDelay = timing.PresentationDelay
 	r.silence.hasShortDelay = chunk.IsShortDelay(timing.PresentationDelay)
 }

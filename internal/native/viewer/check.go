@@ -117,7 +117,8 @@ func (c *connection) finishCheck(now time.Time, t *transaction, response *contro
 	c.update.PreviousRelays = nil
 	c.checkTime = now.Add(addJitter(&e.random, checkInterval))
 	c.recordShowState(now, response.ShowState)
-	e.playout.AddClockSample(now, response.WallTime)
+	e.playout.AddClockSample(now, response.WallTime, e.transactions.measureRTT(now, response.Transaction))
+	c.clockSampleTime = now
 	e.directory.learnAlternates(response.Alternates)
 	e.survey.recordCrowdSize(now, response.RegionViewerCount)
 	e.proofs.record(grant.AddressProof, c.subject.Path)
