@@ -87,7 +87,7 @@ func TestUnneededResumeDoesNotDelayTheNextRecovery(t *testing.T) {
 	}
 }
 
-func TestSpeculativeResumeGetsMoreTimeWhileProbesAreLate(t *testing.T) {
+func TestLateRelaysCostNoSecondTicket(t *testing.T) {
 	const relayDelay = 150 * time.Millisecond
 	s := startPlayingAtRTT(t, longRTT)
 	s.relays[0].isUnreachable = true

@@ -83,18 +83,6 @@ func (r *recovery) confirmSpeculativeResume(now time.Time, relay target) {
 	}
 }
 
-// awaitsSpeculativeResume reports whether the relay of a speculative resume may be busy rather than dead. In a herd, the
-// first probe's answer is late too, and the relay gets lateAnswerFactor times that lateness.
-func (r *recovery) awaitsSpeculativeResume(now time.Time) bool {
-	e := r.engine
-	t := e.transactions.find(isSpeculativeResume)
-	if t == nil || t.subject.StartTime.Before(r.startTime) || now.Sub(t.subject.StartTime) > resumeTimeout {
-		return false
-	}
-	lateness := r.linkTime.Sub(t.subject.StartTime) - t.request.RTT
-	return now.Sub(r.linkTime) < lateAnswerFactor*lateness
-}
-
 // hedgeLateResume offers the ticket of the only awaited resume to relay too, once that resume is late. The store admits
 // one of them, so only one relay sends media. Late probes show that all relays are busy, and postpone the hedge.
 func (r *recovery) hedgeLateResume(now time.Time, relay target) {
