@@ -18,21 +18,28 @@ const (
 // isFailover reports whether j, which may be nil, is a recovery's join in other regions.
 func (j *join) isFailover() bool { return j != nil && j.regions.isFailover }
 
-// planFailover follows planMove at the start of a silence. A relay that has announced an overload may be only late.
+// planFailover follows planMove at the start of a silence.
 func (r *recovery) planFailover(now time.Time) {
-	if !r.shouldBackOff(now) && !r.engine.network.useTCP {
-		// The first round of probes is answered by then on about 95% of links. The others cannot afford to wait.
-		delay := r.engine.network.answerTimeout(retransmitInterval, regionSilenceTimeout)
-		r.failoverTime = pickLater(now.Add(delay), r.earliestMoveTime)
+	// The first round of probes is answered by then on about 95% of links. The others cannot afford to wait.
+	delay := r.engine.network.answerTimeout(retransmitInterval, regionSilenceTimeout)
+	if r.shouldBackOff(now) || r.engine.network.useTCP {
+		delay = otherRegionProbeDelay // An overloaded relay may be only late, and a probe over TCP needs a connection.
 	}
+	r.failoverTime = pickLater(now.Add(delay), r.earliestMoveTime)
 }
 
 // pollFailover starts a failover if the whole region has stayed silent, and ends one that is of no use.
 func (r *recovery) pollFailover(now time.Time) {
 	e := r.engine
+	// Media that ends during the recovery starts another silence.
+	if silenceTime := r.relayInputTime.Add(maxRelayPause); isDue(now, r.failoverTime) && now.Before(silenceTime) {
+		r.failoverTime = silenceTime
+	}
 	if isDue(now, r.failoverTime) {
 		r.failoverTime = time.Time{}
-		if r.answerTime.IsZero() && r.relayInputTime.IsZero() {
+		if _, isHinted := e.playout.OverloadHint(r.startTime); isHinted {
+			r.probeOtherRegion(now, false) // The rounds have backed off, and a join's retransmissions would not.
+		} else if !r.isRelayHeard(now) {
 			r.startFailover(now)
 		}
 	}

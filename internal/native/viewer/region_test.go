@@ -111,6 +111,35 @@ func TestViewerOfADeadRegionJoinsTheNearestInTwoRoundTripsAndStays(t *testing.T)
 	s.requireSeamless()
 }
 
+func TestRegionDiesDuringARecovery(t *testing.T) {
+	s := startPlayingWithRegions(t)
+	s.dropDatagram = func(d queuedDatagram) bool { return d.direction == link.Downlink }
+	for s.engine.recovery == nil {
+		s.runFor(time.Millisecond)
+	}
+	s.dropDatagram = func(d queuedDatagram) bool { return d.relay.region == 0 && control.IsControl(d.data) }
+	s.runFor(cleanRTT + slack)
+	if s.engine.recovery.relayInputTime.IsZero() {
+		s.failf("no media has arrived during the recovery")
+	}
+	deadline := s.Now().Add(maxRelayPause + 2*(cleanRTT+nearRTT) + slack)
+	s.setRegionDead(0, true)
+	s.runFor(3 * time.Second)
+	s.requireRegion(nearRegion)
+	s.requireFirstPacketBy(control.KindJoin, deadline)
+}
+
+func TestViewerOnTCPLeavesADeadRegion(t *testing.T) {
+	s := newRegionSimulation(t, cleanLink, 1)
+	s.dropDatagram = dropUDP
+	s.runFor(5 * time.Second)
+	deadline := s.Now().Add(maxRelayPause + otherRegionProbeDelay + 3*(cleanRTT+nearRTT))
+	s.setRegionDead(0, true)
+	s.runFor(3 * time.Second)
+	s.requireRegion(nearRegion)
+	s.requireFirstPacketBy(control.KindJoin, deadline)
+}
+
 func TestFailoverSkipsARegionThatIsDeadOrFullToo(t *testing.T) {
 	for name, inject := range map[string]func(*simulation){
 		"dead": func(s *simulation) { s.setRegionDead(nearRegion, true) },
