@@ -11,6 +11,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [prepare](prepare.md): holding the next show's keyframe for a swipe
 - [first-frame](first-frame.md): sending the first keyframe
 - [sdk-recovery](sdk-recovery.md): telling a stall from a dead relay
+- [region-failover](region-failover.md): telling a dead region from a dead link, and dividing its viewers
 - [stopped-feed](stopped-feed.md): leaving an isolated relay before the buffer is empty
 - [sdk-stalls](sdk-stalls.md): states in which the SDK looked healthy and played nothing
 - [conditional-resume](conditional-resume.md): a probe and a resume in one round trip, and hedges that share a ticket

@@ -1,4 +1,4 @@
-# The first frame missed 1.5 s beside a dead region, and for stock WHEP players (partly open)
+# The first frame missed 1.5 s beside a dead region, and for stock WHEP players (open for WHEP)
 
 - **Found by** a model that ran `regions.toml` and `showtime.toml`.
 - **Symptom.** Joiners of a dead region needed 1,696 ms at the median. Stock WHEP players had a p99 of 2,378 ms.
@@ -9,12 +9,12 @@
 - **Failed attempt.** Accepting at once an answer that took over 380 ms met the limit at an RTT of 450 ms, but not at 500 ms. A link that has just returned gives such answers too, so a viewer who had tapped while offline
   played from the other region (`TestJoinWhileOfflineEndsAtHomeOnUDP`).
 - **Cost.** A join whose region is silent for 480 ms costs another region a handshake. A region that pauses for about a second loses its joiners, however distant the next one is.
-- **Tests.** `TestJoinBesideADeadRegionMeetsTheFirstFrameLimit` fails without the fix. `TestKnownIssueSlowJoinBesideADeadRegion` and `TestKnownIssueWHEPViewersMissTheSDKsLimits` are expected to fail.
+- **Tests.** `TestJoinBesideADeadRegionMeetsTheFirstFrameLimit` fails without the fix. `TestKnownIssueWHEPViewersMissTheSDKsLimits` is expected to fail.
 
 ## Why no fix is possible
 
-The limit is still missed from an RTT of about 380 ms. Up to 750 ms, that is the price of preferring the home region, and no proof. A dead region and one that pauses are equally silent, so a joiner that stays through a pause of a second cannot open its session elsewhere before then.
-A round trip and a keyframe follow. Giving up that second would only move the bound: a pass is valid in one region, so the join takes two round trips, which exceed 1.5 s from an RTT of 750 ms.
+We held that the limit must be missed from an RTT of about 380 ms, because a joiner should stay through a second's pause of its region. [region-failover](../region-failover.md) gave up
+that second, and the test now passes at 450 ms. A join without a pass takes two round trips, so some bound remains: about 550 ms now, and 750 ms with no wait at all.
 
 A stock WHEP player needs three round trips of HTTPS and two of ICE and DTLS. At 200 ms that is 1 s before the keyframe starts, and one lost SYN adds the kernel's 1 s.
 No server can shorten that ([whep-first-frame](../whep-first-frame.md)).
