@@ -70,3 +70,33 @@ func TestOnlyThePausingRelayMeasuresALag(t *testing.T) {
 		}
 	}
 }
+
+// The pass's first relay answers late, sends a part of its keyframe, and pauses again.
+func TestRelayThatPausesAfterItsFlightIsReplaced(t *testing.T) {
+	const rtt, millisecond = 100 * time.Millisecond, time.Millisecond
+	fixture := newSimulationFixture(t)
+	for name, test := range map[string]struct{ answerTime, maxFirstFrameTime time.Duration }{
+		"by the hedge":  {150 * millisecond, 160*millisecond + 2*rtt},
+		"by a new join": {51 * millisecond, 300*millisecond + 5*rtt},
+	} {
+		for seed := range uint64(5) {
+			s := fixture.startSimulation(scenario.NewRandom(seed, 0), typicalShowOptions)
+			s.addViewer(link.Parameters{RTT: rtt})
+			v := &scoredViewer{simulatedViewer: s.viewers[0]}
+			pass := v.issuePass(v.publicAddress(0))
+			paused := s.findRelay(pass.Relays[0].Addresses[0])
+			paused.pauseStart, paused.pauseEnd = s.GetTime(), s.GetTime().Add(test.answerTime)
+			v.tap(viewer.Config{Seed: seed, Pass: pass})
+			s.AdvanceTime(test.answerTime + 3*millisecond)
+			paused.pauseStart, paused.pauseEnd = s.GetTime(), s.GetTime().Add(2*time.Second)
+			s.AdvanceTime(3 * time.Second)
+
+			if elapsed := v.engine.GetStatistics().FirstFrameTime; elapsed == 0 || elapsed > test.maxFirstFrameTime {
+				t.Errorf("%s, seed %d: first frame after %v, expected at most %v", name, seed, elapsed, test.maxFirstFrameTime)
+			}
+			if err, count := s.getError(), paused.process.viewerCount(); err != nil || count != 0 {
+				t.Errorf("%s, seed %d: the paused relay has %d viewers, expected 0; error %v", name, seed, count, err)
+			}
+		}
+	}
+}

@@ -198,7 +198,7 @@ func (e *Engine) handleControl(now time.Time, path udpio.Path, datagram []byte) 
 	switch t.request.Kind {
 	case control.KindJoin:
 		if t.isSuperseded {
-			e.releaseSuperseded(now, t, response)
+			t.holdFlight(response)
 		} else {
 			e.join.handleResponse(now, t, response)
 		}
@@ -225,6 +225,7 @@ func (e *Engine) Poll(now time.Time, output udpio.Output) time.Time {
 		e.playout.RecordSuspension()
 	}
 	e.awaitsInput = !e.awaitsInput && !e.deadline.IsZero() && now.Sub(e.deadline) >= minProcessPause
+	e.pollSuperseded(now)
 	var writer transport.PacketWriter
 	if c := e.playingConnection(); c != nil {
 		writer = c.bindSender(output)
@@ -240,6 +241,7 @@ func (e *Engine) Poll(now time.Time, output udpio.Output) time.Time {
 		deadline = transport.PickEarlier(deadline, e.current.poll(now, output))
 	}
 	if e.isPlayer() {
+		deadline = transport.PickEarlier(deadline, e.join.pollEarlyMedia(now))
 		deadline = transport.PickEarlier(deadline, e.stalls.poll(now))
 		deadline = transport.PickEarlier(deadline, e.leads.poll(now))
 		deadline = transport.PickEarlier(deadline, e.keyframeHedge.poll(now))

@@ -14,8 +14,6 @@ const (
 	passPaddingCount = 5
 	// maxPassAttempts allows one hedge with the pass. See journal/slow-machines.md.
 	maxPassAttempts = 2
-	// supersededTimeout is how long an attempt with the pass still waits for its flight after another has won.
-	supersededTimeout = time.Second
 )
 
 // addPassRelays puts the pass's first maxPassAttempts relays before the entries. The rest alternate with those, because
@@ -47,7 +45,7 @@ func (j *join) attachPass(t *transaction) {
 	}
 	unansweredCount := 0
 	for _, other := range e.transactions.pending {
-		if other.request.Pass != nil && !other.isAnswered && !e.directory.failedFamilies.contains(other.subject.Path.Remote) {
+		if other.request.Pass != nil && other.isAwaitedJoin() && !e.directory.failedFamilies.contains(other.subject.Path.Remote) {
 			unansweredCount++
 		}
 	}
@@ -64,34 +62,6 @@ func (j *join) attachPass(t *transaction) {
 	t.request.PassSecret = (*control.Key)(pass.Secret)
 }
 
-// abandonRequests ends the attempts after a server flight from region. Those of the preferred region continue if region
-// is another.
-func (j *join) abandonRequests(now time.Time, region int) {
-	table := &j.engine.transactions
-	isAbandoned := func(t *transaction) bool {
-		return t.request.Kind == control.KindJoin && (t.region != j.preferredRegion || region == j.preferredRegion)
-	}
-	for _, t := range table.pending {
-		if isAbandoned(t) && t.request.Pass != nil && !t.isAnswered {
-			t.isAnswered, t.isSuperseded, t.sendTime, t.expiry = true, true, time.Time{}, now.Add(supersededTimeout)
-			table.events.emit(now, EventAbandoned, t.subject)
-		}
-	}
-	table.remove(now, func(t *transaction) bool { return isAbandoned(t) && !t.isSuperseded })
-}
-
-// releaseSuperseded answers the server flight of an attempt that has lost with a Leave and no Hello, so it never becomes
-// a session. That ends its early media, and validates its credit, which would count against everyone behind this IP address.
-func (e *Engine) releaseSuperseded(now time.Time, t *transaction, response *control.Response) {
-	e.transactions.remove(now, func(other *transaction) bool { return other == t })
-	if response.Status != control.StatusOK {
-		return
-	}
-	if c, err := openConnection(now, e, t, response); err == nil {
-		c.leave(now)
-	}
-}
-
 // handlePacket handles an authentic SRTP packet of the pending connection. Without a pass, that shows the
 // admission. With one, the relay may not have the Hello yet, so the join continues beside the media.
 func (j *join) handlePacket(now time.Time) {
@@ -102,6 +72,24 @@ func (j *join) handlePacket(now time.Time) {
 		j.engine.countJoin()
 		c.startPlayout(now)
 	}
+}
+
+// pollEarlyMedia starts a recovery if early media stops before the first frame, and the Hello has no answer. That tells a
+// paused relay from a failed path. It returns the next deadline. j may be nil.
+func (j *join) pollEarlyMedia(now time.Time) time.Time {
+	if !j.isPlaying() || j.engine.statistics.FirstFrameTime != 0 || j.pending.subject.Path.TCP {
+		return time.Time{}
+	}
+	e := j.engine
+	if deadline := j.pending.inputTime.Add(e.network.rtt() + keyframeStallTimeout); now.Before(deadline) {
+		return deadline
+	}
+	if e.awaitsInput {
+		return now.Add(inputReadDelay)
+	}
+	j.finish(now)
+	e.beginRecovery(now, CauseSilence).handleEvent(now, recoveryPathLost)
+	return time.Time{}
 }
 
 // isPlaying reports whether the pending connection has early media. j may be nil. Its Hello has left before that

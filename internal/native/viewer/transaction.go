@@ -45,8 +45,10 @@ type transaction struct {
 	// expiry is zero for a transaction that lasts until it is answered or removed.
 	expiry     time.Time
 	isAnswered bool
-	// isSuperseded marks a join with the pass that has lost to another attempt. It outlasts its join.
+	// isSuperseded marks a join with the pass whose server flight was not the first. It outlasts its join. flight is that
+	// flight once it has arrived.
 	isSuperseded bool
+	flight       *control.Response
 	// isSpeculative marks a resume that is transmitted only once.
 	isSpeculative bool
 	// isSurvey marks a probe of the regionSurvey.
