@@ -38,6 +38,10 @@ the nearest region to 75% of its spare capacity, and then the next.
 - Relays could name the fallback instead. They would need every region's load, and know their own distance to it, and not the viewer's.
 - An estimate from before a surge would send everyone to the nearest region. So a change of the crowd by an eighth repeats the probes.
 
+### An expired token
+A session outlasts its token, but the join in another region does not. We first ignored `token_expired` for a second, so that a late region would keep its viewers. That would have added a second for every viewer of an app
+with short tokens. Now only a viewer who cannot refresh its token waits.
+
 ### The gateways' failure is remembered
 `hedge.Call` asks the next gateway when one is late, and later calls skip it. Only a call that nobody waits for tests it, once a second. A pass of another region is then good evidence that the
 viewer's region is dead, so the join tries both at once. If only the gateways are dead, the own region still wins, and the link carries one keyframe in vain.
@@ -67,6 +71,8 @@ A fault's time is the end of the last freeze within 3 s, so the first row's "bef
 | An outage of the link, of 0.2 to 3.2 s | 114 / 322 | 114 / 431 | 0 of 1,000 | 0, 0.35 |
 | The relay crashes | 0 / 0 | 0 / 0 | 0 of 1,000 | 0, 0.05 |
 | A tap | 168 / 614 | 168 / 626 | 0 of 1,000 | 0, 0 |
+
+The outage's p95 lies on the edge of the 200 ms link's 5%, where a few samples move it. With 200 outages on that link alone, the mean was 1,003 ms with one region and 1,001 with three. On the 110 ms link, it was 227 and 239.
 
 ## Cost
 - A playing viewer sends about two probes of 420 bytes a minute. In the three real runs, no join reached another region from a viewer whose region was alive, in 13,000 taps.

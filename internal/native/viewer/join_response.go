@@ -128,13 +128,13 @@ func (j *join) handleRefusal(now time.Time, t *transaction, response *control.Re
 	// Only the answer to a check comes from an authenticated relay, so only that can stop a viewer.
 	isFinal := response.Status >= control.StatusUnauthorized && t.request.Kind == control.KindCheck
 	switch {
-	case isFinal && response.Status < control.StatusRevoked && e.recovery != nil && e.recovery.postponeFailover(now):
+	case isFinal && e.recovery != nil && e.recovery.postponeFailover(now, response.Status):
 	case isFinal && response.Status == control.StatusTokenExpired && e.config.CanRefreshToken:
 		j.attemptTime = now
 		j.targetIndex = 0
 		if t.connection.tokenHash == control.HashToken(e.config.Token) {
 			j.state = joinAwaitingToken
-			if e.recovery != nil {
+			if e.recovery != nil && !j.isFailover() {
 				e.recovery.postponeMove(now)
 			}
 			e.events.emit(now, EventTokenExpired, t.subject)

@@ -48,8 +48,11 @@ func (r *recovery) pollFailover(now time.Time) {
 	case r.isMoveOptional() && e.join.preferredRegion != e.directory.region:
 		e.endJoin(now)
 	case !e.join.isFailover():
-	case r.isMoveOptional(), r.isRelayHeard(now),
-		now.Sub(pickLater(r.failoverStartTime, e.join.regions.answerTime)) > failoverTimeout+e.network.rtt():
+	case r.isMoveOptional(), r.isRelayHeard(now):
+		e.endFailover(now)
+	case e.join.state == joinAwaitingToken:
+		r.failoverStartTime = now
+	case now.Sub(pickLater(r.failoverStartTime, e.join.regions.answerTime)) > failoverTimeout+e.network.rtt():
 		e.endFailover(now)
 	}
 }
@@ -69,7 +72,7 @@ func (e *Engine) endFailover(now time.Time) {
 	if !e.join.isFailover() {
 		return
 	}
-	if rtt := e.directory.getEstimate(e.directory.region).rtt; e.join.pending != nil && rtt > 0 {
+	if rtt := e.join.regions.preferredRTT; rtt > 0 {
 		e.network.replaceRTT(rtt)
 	}
 	e.endJoin(now)
@@ -123,10 +126,11 @@ func (r *recovery) recordOtherRegionOffer(now time.Time, relay target) {
 	r.recordLinkAnswer(now)
 }
 
-// postponeFailover handles a refusal of the token in another region, and reports whether the recovery continues. The
-// session outlasts its token, so a region that is only late keeps its viewers.
-func (r *recovery) postponeFailover(now time.Time) bool {
-	if !r.engine.join.isFailover() || r.lacksRegionOffer(now) {
+// postponeFailover handles another region's final status for the token, and reports whether the recovery continues. The
+// session outlasts its token, so a region that is only late keeps the viewers who cannot get another.
+func (r *recovery) postponeFailover(now time.Time, status control.Status) bool {
+	awaitsToken := status == control.StatusTokenExpired && r.engine.config.CanRefreshToken
+	if !r.engine.join.isFailover() || r.lacksRegionOffer(now) || awaitsToken || status >= control.StatusRevoked {
 		return false
 	}
 	r.engine.endFailover(now)

@@ -197,6 +197,27 @@ func TestPausedRegionKeepsAViewerWhoseTokenHasExpired(t *testing.T) {
 	s.requirePlaying(1, 0)
 }
 
+func TestFailoverRefreshesAnExpiredTokenAtOnce(t *testing.T) {
+	for _, refreshDelay := range []time.Duration{cleanRTT, 3 * time.Second} {
+		s := newRegionSimulation(t, cleanLink, 1)
+		s.config.CanRefreshToken = true
+		s.runFor(5 * time.Second)
+		s.tokenStatuses[s.config.Token] = control.StatusTokenExpired
+		s.setRegionDead(0, true)
+		joinDuration := 2*(cleanRTT+nearRTT) + slack
+		s.runFor(maxRelayPause + joinDuration)
+		if count := len(s.listEvents(EventTokenExpired, control.KindJoin)); count != 1 {
+			s.failf("asked for a token %d times, expected once", count)
+		}
+		s.runFor(refreshDelay)
+		s.engine.SetToken("refreshed")
+		deadline := s.Now().Add(joinDuration)
+		s.runFor(2 * time.Second)
+		s.requireRegion(nearRegion)
+		s.requireFirstPacketBy(control.KindJoin, deadline)
+	}
+}
+
 func TestSurveyCostsOneProbeAMinutePerRegion(t *testing.T) {
 	s := newRegionSimulation(t, cleanLink, 1)
 	probeCount := s.countOtherRegionRequests(control.KindProbe)
