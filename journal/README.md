@@ -82,6 +82,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [host-succession](host-succession.md): positions, replacements and the end of a show
 - [cache-memory](cache-memory.md): what the cache holds, and what it counts
 - [placement](placement.md): which relays admit a show's viewers
+- [zones](zones.md): spreading a show over zones, and keeping trees away from slow relays
 - [keys](keys.md): keys, tokens and tickets
 - [revocation](revocation.md): a grow-only set on the stores' disks
 - [cold-start](cold-start.md): admitting viewers after a restart without the stores
