@@ -49,9 +49,10 @@ func (u *upstream) recoverFeed(now time.Time) {
 	}
 }
 
-// isAvoided reports whether parent is late or a suspect, so that a search tries all other candidates first.
+// isAvoided reports whether parent is late or a suspect, so that a search tries all other candidates first. Those of a
+// silent origin would have to pull from it too.
 func (u *upstream) isAvoided(parent *candidate) bool {
-	return u.lateParents.contains(parent) || u.isSuspect(parent)
+	return u.lateParents.contains(parent) || u.isSuspect(parent) && parent.Node != u.route.Origin.NodeID
 }
 
 func (u *upstream) isSuspect(parent *candidate) bool {

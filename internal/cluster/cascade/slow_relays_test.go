@@ -75,3 +75,20 @@ func TestSlowOriginKeepsItsChildren(t *testing.T) {
 		}
 	})
 }
+
+func TestColdPullDoesNotWaitForASuspectRootAndAsksASuspectOriginFirst(t *testing.T) {
+	runFleet(t, DefaultFanOut, []int{8, 8}, func(t *testing.T, f *fleet) {
+		originNode, local, remote := f.regions[0][0], rankNodes(f.regions[0][1:]), rankNodes(f.regions[1])
+		originNode.startHost(testShow, false)
+		time.Sleep(time.Second)
+		remote[0].kill()
+		remote[1].SuspectRelay(time.Now(), remote[0].member.ID)
+		local[5].SuspectRelay(time.Now(), originNode.member.ID)
+		viewers := startObservers(local[5], remote[1])
+		time.Sleep(time.Second)
+		viewers.checkPlayback("start", originNode, coldStartTime+10*time.Millisecond)
+		if name := local[5].ListShows()[0].ParentName; name != originNode.member.Name {
+			t.Errorf("parent = %q, expected the origin", name)
+		}
+	})
+}

@@ -30,6 +30,14 @@ func (t *suspicionTimes) contains(relay ids.RelayID) bool {
 	return isSuspect
 }
 
+// SuspectRelay tells the feeds that relay has not answered. The viewers of a small show come from its root, for which a new
+// pull would otherwise wait first.
+func (m *Manager) SuspectRelay(now time.Time, relay ids.RelayID) {
+	if m.members.GetSnapshot().FindMember(relay) != nil {
+		m.suspects.add(now, relay)
+	}
+}
+
 func (s *suspectSet) add(now time.Time, relay ids.RelayID) {
 	if !s.times.Load().contains(relay) {
 		s.edit(func(times suspicionTimes) { times[relay] = now })

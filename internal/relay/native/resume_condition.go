@@ -26,6 +26,7 @@ func (c *connection) pollCondition(now time.Time) time.Time {
 	case control.IsFeedTrailing(server.group.Cascade.NewestVideoTime(c.session.Show), resume.condition.NewestVideoTime, 0):
 		c.declineResume(now)
 	default:
+		server.group.Cascade.SuspectRelay(now, resume.condition.SilentRelay)
 		c.handshake.state = handshakeQueued
 		c.handler.handshakes.Push(now, admission.PriorityResume, c)
 	}
