@@ -4,12 +4,16 @@ import "time"
 
 // The bounds that a receiver applies to an OverloadHint.
 const (
-	MaxHintedSilenceTimeout = 700 * time.Millisecond
+	MaxHintedSilenceTimeout = 1500 * time.Millisecond
 	MaxHintLifetime         = 4 * time.Second
 )
 
 // MinHintedSilenceTimeout is the lowest that a relay sends. It covers a large batch, a radio stall and a usual wait.
 const MinHintedSilenceTimeout = 350 * time.Millisecond
+
+// LongHintedSilenceTimeout leaves a viewer most of its playout buffer for a move. A relay exceeds it only after
+// a gap that has already made its viewers look for another one.
+const LongHintedSilenceTimeout = 700 * time.Millisecond
 
 const (
 	hintFieldBits      = 12
@@ -25,9 +29,10 @@ type OverloadHint struct {
 	IsVideoSuspended bool
 }
 
-// GetRelayDelay returns the part of SilenceTimeout that allows for a late relay and its longest batches.
+// GetRelayDelay returns the part of SilenceTimeout that allows for a late relay and its longest batches. A
+// timeout beyond LongHintedSilenceTimeout allows for pauses, and must not make the retransmissions any rarer.
 func (h OverloadHint) GetRelayDelay() time.Duration {
-	return max(h.SilenceTimeout-MinHintedSilenceTimeout, 0)
+	return max(min(h.SilenceTimeout, LongHintedSilenceTimeout)-MinHintedSilenceTimeout, 0)
 }
 
 // Encode returns the flags in the high 8 bits, then Lifetime and SilenceTimeout in milliseconds, in 12 bits each.

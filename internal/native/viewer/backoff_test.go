@@ -44,7 +44,7 @@ func TestRequestsBackOffOnlyDuringAHint(t *testing.T) {
 }
 
 func TestBackoffOutlastsTheHintAndAllowsForTheRelaysDelay(t *testing.T) {
-	hint := chunk.OverloadHint{SilenceTimeout: chunk.MaxHintedSilenceTimeout, Lifetime: time.Second}
+	hint := chunk.OverloadHint{SilenceTimeout: chunk.LongHintedSilenceTimeout, Lifetime: time.Second}
 	// A round has a restart and up to three probes.
 	for duration, maxCount := range map[time.Duration]int{time.Second: 4, 6 * time.Second: 32} {
 		if udpCount, _ := countRequestsInSilence(t, hint, duration); udpCount == 0 || udpCount > maxCount {

@@ -25,7 +25,7 @@ func TestOverloadedQueueRefusesOnArrivalAndStaysBusy(t *testing.T) {
 			})
 			queue.RunNext(now, HandshakeQuota{joinsPerStep, joinsPerStep}, func(int, time.Duration) { servedCount++ })
 			if step%100 == 0 {
-				queue.DecayOverload()
+				queue.DecayOverload(0)
 			}
 		}
 		// At the overload's onset, the longer queue becomes overdue within one step.
@@ -33,6 +33,22 @@ func TestOverloadedQueueRefusesOnArrivalAndStaysBusy(t *testing.T) {
 		if servedCount < minServedCount || overdueCount > stepCount*arrivalsPerStep/20 {
 			t.Errorf("%d arrivals per step: %d served and %d overdue, expected %d and under 5%% of the arrivals",
 				arrivalsPerStep, servedCount, overdueCount, minServedCount)
+		}
+	}
+}
+
+func TestPauseRefusesNoJoinOfAShortQueue(t *testing.T) {
+	var queue HandshakeQueue[int]
+	startTime := time.Unix(0, 0)
+	queue.Push(startTime, PriorityJoin, 0)
+	now := startTime.Add(maxShortQueueDelay)
+	for !queue.IsFull(now, PriorityJoin) && !queue.IsSlow(now) {
+		queue.Push(now, PriorityJoin, 0)
+	}
+	for delay, expectedLength := range []int{shortQueueLength, shortQueueLength - 1} {
+		queue.RemoveOverdue(now.Add(time.Duration(delay)), func(int, time.Time) {})
+		if queue.Len() != expectedLength {
+			t.Errorf("length = %d after maxShortQueueDelay and %d ns, expected %d", queue.Len(), delay, expectedLength)
 		}
 	}
 }

@@ -15,6 +15,8 @@ const (
 	overloadDecay = 0.9
 	// handshakeCountOffset is added to the handshake count, so that a few refusals on an idle shard are no overload.
 	handshakeCountOffset = 100
+	// joinDuration is about the CPU time of a join with its first keyframe, on a busy machine.
+	joinDuration = time.Millisecond
 )
 
 // RetryAfter returns a duration that is uniform in [MinRetryAfter, 3*MinRetryAfter). It takes the jitter from
@@ -23,17 +25,19 @@ func RetryAfter(randomID []byte) time.Duration {
 	return MinRetryAfter + time.Duration(deriveSeed(randomID)%uint64(2*MinRetryAfter))
 }
 
-// overloadMeter holds decaying counts of a shard's handshakes, and of the joins that found their queue full.
-type overloadMeter struct{ handshakeCount, refusalCount float64 }
+// overloadMeter holds decaying counts of a shard's handshakes, of the further joins that its idle time would have
+// served, and of the joins that it refused for lack of CPU time.
+type overloadMeter struct{ handshakeCount, spareCount, refusalCount float64 }
 
-func (m *overloadMeter) decayCounts() {
+func (m *overloadMeter) decayCounts(idleTime time.Duration) {
+	m.spareCount = overloadDecay * (m.spareCount + float64(idleTime)/float64(joinDuration))
 	m.handshakeCount *= overloadDecay
 	m.refusalCount *= overloadDecay
 }
 
-// overloadRatio is 1 at one refused join for two handshakes.
+// overloadRatio is 1 at one refused join for two handshakes. Retries displace nothing while the shard has idle time.
 func (m *overloadMeter) overloadRatio() float64 {
-	return 2 * m.refusalCount / (m.handshakeCount + handshakeCountOffset)
+	return 2 * m.refusalCount / (m.handshakeCount + m.spareCount + handshakeCountOffset)
 }
 
 func (m *overloadMeter) extendRetryAfter(retryAfter time.Duration) time.Duration {

@@ -3,6 +3,7 @@ package native
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/admission"
@@ -16,7 +17,7 @@ func TestOverdueJoinsExtendTheRetryAfter(t *testing.T) {
 		v = h.newViewer()
 		h.HandleDatagram(h.Now(), &udpio.Datagram{Path: v.path, Data: v.buildJoin()})
 	}
-	h.RefuseOverdueHandshakes(h.Now().Add(3 * admission.MaxJoinQueueDelay))
+	h.RefuseOverdueHandshakes(h.Now().Add(time.Second))
 	var refusal control.Response
 	if err := refusal.Parse(h.output.sent[v.path][0]); err != nil || refusal.RetryAfter <= 3*admission.MinRetryAfter {
 		t.Errorf("last retry-after = %v with error %v, expected over %v", refusal.RetryAfter, err, 3*admission.MinRetryAfter)

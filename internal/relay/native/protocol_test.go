@@ -173,9 +173,13 @@ func TestOverdueJoinIsRefusedWithRetryAfter(t *testing.T) {
 	v := h.newViewer()
 	h.HandleDatagram(h.Now(), &udpio.Datagram{Path: v.path, Data: v.buildJoin()})
 	h.AdvanceTime(time.Second)
-	refusal := h.requireStatus(v.send(v.buildJoin()), control.StatusRetryAfter)
-	if len(h.output.sent[v.path]) != 2 || refusal.RetryAfter < admission.MinRetryAfter || len(h.attempts) > 0 {
-		t.Fatalf("%d answers, retry-after %v, %d attempts remain", len(h.output.sent[v.path]), refusal.RetryAfter, len(h.attempts))
+	next := h.newViewer()
+	h.requireStatus(next.send(next.buildJoin()), control.StatusOK) // The pause has ended.
+	var refusal control.Response
+	if len(h.output.sent[v.path]) != 1 || refusal.Parse(h.output.sent[v.path][0]) != nil ||
+		refusal.Status != control.StatusRetryAfter || refusal.RetryAfter < admission.MinRetryAfter || len(h.attempts) != 1 {
+		t.Fatalf("%d answers, status %v, retry-after %v, %d attempts remain",
+			len(h.output.sent[v.path]), refusal.Status, refusal.RetryAfter, len(h.attempts))
 	}
 }
 
@@ -291,7 +295,8 @@ func TestRetryAfterGrowsWithOverload(t *testing.T) {
 		h.HandleDatagram(h.Now().Add(2*admission.MaxJoinQueueDelay), &udpio.Datagram{Path: v.path, Data: datagram})
 	}
 	var first, last control.Response
-	if first.Parse(h.output.sent[v.path][0]) != nil || last.Parse(h.output.sent[v.path][999]) != nil || last.RetryAfter < 5*first.RetryAfter {
+	sent := h.output.sent[v.path]
+	if first.Parse(sent[0]) != nil || last.Parse(sent[len(sent)-1]) != nil || last.RetryAfter < 5*first.RetryAfter {
 		t.Fatalf("retry-after went from %v to %v", first.RetryAfter, last.RetryAfter)
 	}
 }

@@ -123,7 +123,7 @@ func (s *Server) NewHandler(owner *shard.Shard) *Handler {
 
 // RunMaintenance implements shard.Handler.
 func (h *Handler) RunMaintenance(now time.Time) {
-	h.handshakes.DecayOverload()
+	h.handshakes.DecayOverload(h.shard.GetIdleDuration())
 	h.retryCancellations(now)
 	h.expireClosedConnections(now)
 	h.server.liveness.expireRecords(now)

@@ -22,6 +22,9 @@ const (
 	// because it also delays the detection of a crash.
 	hintWait          = 40 * time.Millisecond
 	briefHintLifetime = 600 * time.Millisecond
+	// With a large batch, longWait exceeds chunk.LongHintedSilenceTimeout. A viewer that is still here has found no other
+	// relay, and the requests of its next timeout would only displace the sound.
+	longWait = 500 * time.Millisecond
 )
 
 // DegradablePeer is a Peer that sends video to a viewer, and whose work an overloaded relay can reduce.
@@ -37,14 +40,16 @@ type loadState struct {
 	// busyDuration is the sum from sampleTime to intervalEndTime, the latest maintenance.
 	sampleTime, intervalEndTime time.Time
 	busyDuration                time.Duration
-	// pause is the longest step or late wake-up in the latest maintenance interval.
-	pause time.Duration
+	// pause is the longest step or late wake-up in the latest maintenance interval, and idleDuration its time without work.
+	pause, idleDuration time.Duration
 	// limitTime is when the viewers last got their limits, and hasLimits whether those reduce anything.
 	limitTime time.Time
 	hasLimits bool
 	// hintedTimeout falls only from hintedTimeoutEndTime, so that it still covers the wait at the next keyframe.
 	hintedTimeout        time.Duration
 	hintedTimeoutEndTime time.Time
+	// longWaitTime is when a pause or the wait of the playing viewers last reached longWait.
+	longWaitTime time.Time
 }
 
 // rank uses a byte that is random and that RotateID keeps.
@@ -56,6 +61,7 @@ func (s *Shard) controlLoad(now time.Time) {
 	busyDuration, pause := s.busy.takeDurations()
 	isSaturated := float64(busyDuration) > saturatedBusyShare*float64(now.Sub(state.intervalEndTime))
 	state.busyDuration += busyDuration
+	state.idleDuration = max(min(now.Sub(state.intervalEndTime), MaintenanceInterval)-busyDuration, 0)
 	state.intervalEndTime, state.pause = now, pause
 	s.group.Lag.RecordPause(now, pause)
 
@@ -73,6 +79,9 @@ func (s *Shard) controlLoad(now time.Time) {
 		s.limitViewers(now)
 	}
 }
+
+// GetIdleDuration returns the time without work in the latest maintenance interval.
+func (s *Shard) GetIdleDuration() time.Duration { return s.load.idleDuration }
 
 func (s *Shard) addViewers(now time.Time, plan *overload.Plan, sample *overload.Sample) {
 	for stream, audience := range s.audiences {
@@ -101,7 +110,7 @@ func (s *Shard) warnWaitingViewers(now time.Time) {
 
 func (l *loadState) updateHintedTimeout(now time.Time, wait time.Duration) time.Duration {
 	extension := (2 * max(wait, l.pause)).Truncate(hintedTimeoutStep)
-	timeout := min(chunk.MinHintedSilenceTimeout+extension, chunk.MaxHintedSilenceTimeout)
+	timeout := min(chunk.MinHintedSilenceTimeout+extension, chunk.LongHintedSilenceTimeout)
 	if timeout >= l.hintedTimeout || !now.Before(l.hintedTimeoutEndTime) {
 		l.hintedTimeout, l.hintedTimeoutEndTime = timeout, now.Add(hintLifetime)
 	}
@@ -111,10 +120,15 @@ func (l *loadState) updateHintedTimeout(now time.Time, wait time.Duration) time.
 // limitViewers applies the relay's Plan to all viewers, and sends the hints that are due.
 func (s *Shard) limitViewers(now time.Time) {
 	plan, wait := s.group.Admission.Overload.Plan(), s.scheduler.playingWait()
+	if max(wait, s.load.pause) >= longWait {
+		s.load.longWaitTime = now
+	}
 	var hint chunk.OverloadHint
 	switch {
-	case plan.Step == overload.StepSuspension:
+	case now.Sub(s.load.longWaitTime) < hintLifetime:
 		hint = chunk.OverloadHint{SilenceTimeout: chunk.MaxHintedSilenceTimeout, Lifetime: hintLifetime}
+	case plan.Step == overload.StepSuspension:
+		hint = chunk.OverloadHint{SilenceTimeout: chunk.LongHintedSilenceTimeout, Lifetime: hintLifetime}
 	case plan.IsShortOfCPU:
 		hint = chunk.OverloadHint{SilenceTimeout: s.load.updateHintedTimeout(now, wait), Lifetime: hintLifetime}
 	case wait >= hintWait:

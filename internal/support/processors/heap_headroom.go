@@ -11,8 +11,9 @@ const (
 	// that the next collection starts at its usual distance from the heap goal.
 	maxHeapHeadroom     = 256 << 20
 	headroomSampleCount = 100
-	// The heap goal covers the allocations of collectionSampleCount samples, up to maxHeapHeadroom.
-	collectionSampleCount = 5
+	// The heap goal covers the allocations of collectionSampleCount samples, up to maxRecentSize.
+	collectionSampleCount = 30
+	maxRecentSize         = 96 << 20
 	// minLiveHeapSize is the smallest size to which the runtime applies GOGC.
 	minLiveHeapSize = 4 << 20
 )
@@ -25,7 +26,7 @@ func ExcludeFromHeapGoal(getSize func() int) { getStaticHeapSize.Store(&getSize)
 
 // heapHeadroom raises the garbage collector's heap goal during a herd or a storm of joins. A small heap would otherwise
 // be collected many times a second, and each collection stops all shards until the kernel has run every preempted
-// thread. GOMEMLIMIT still applies. See journal/crash-herd.md and journal/join-storm.md.
+// thread. GOMEMLIMIT still applies. See journal/crash-herd.md and journal/stolen-time.md.
 type heapHeadroom struct {
 	// basePercent is the process's GOGC, which is negative if collection is off.
 	basePercent, appliedPercent int
@@ -47,7 +48,7 @@ func (h *heapHeadroom) raiseToMax() { h.setSampleCount(headroomSampleCount) }
 func (h *heapHeadroom) decayByOneSample() {
 	previousSize := h.allocatedSize
 	h.allocatedSize = readAllocatedSize()
-	h.recentSize = min(h.recentSize-h.recentSize/collectionSampleCount+h.allocatedSize-previousSize, maxHeapHeadroom)
+	h.recentSize = min(h.recentSize-h.recentSize/collectionSampleCount+h.allocatedSize-previousSize, maxRecentSize)
 	h.setSampleCount(max(h.remainingSampleCount-1, 0))
 }
 

@@ -34,6 +34,13 @@ type policy struct {
 
 func newPolicy(maxCount int) *policy { return &policy{maxCount: maxCount, baseCount: maxCount} }
 
+// limitCount ignores a count of 0.
+func (p *policy) limitCount(count int) {
+	if count > 0 {
+		p.maxCount, p.baseCount = min(p.maxCount, count), min(p.baseCount, count)
+	}
+}
+
 func (p *policy) processorCount() int {
 	if p.holdSampleCount > 0 {
 		return p.maxCount

@@ -4,6 +4,8 @@ import (
 	"context"
 	"runtime"
 	"runtime/debug"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -136,5 +138,37 @@ func TestHeapGoalFollowsTheAllocationRate(t *testing.T) {
 	}
 	if percent := readRuntimeMetric("/gc/gogc:percent"); percent != basePercent {
 		t.Errorf("GOGC = %d without allocations, expected %d", percent, basePercent)
+	}
+}
+
+func TestLagUsesOnlyTheUsefulProcessors(t *testing.T) {
+	policy := newPolicy(32)
+	for _, step := range []struct{ limit, expectedCount int }{{0, 32}, {64, 32}, {5, 5}} {
+		policy.limitCount(step.limit)
+		if policy.addSample(4, true); policy.processorCount() != step.expectedCount || policy.baseCount > step.expectedCount {
+			t.Errorf("count = %d and baseCount = %d, expected %+v", policy.processorCount(), policy.baseCount, step)
+		}
+	}
+}
+
+func TestLongRunQueueIsASaturation(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	lagSignal = make(chan struct{}, 1)
+	isReduced.Store(true)
+	var isStopped atomic.Bool
+	var tasks sync.WaitGroup
+	for range 2 * maxRunnableCount {
+		tasks.Go(func() {
+			for !isStopped.Load() {
+				runtime.Gosched()
+			}
+		})
+	}
+	saturationCheck.sampleTime, saturationCheck.cpuTime = time.Now().Add(-time.Hour), ReadCPUTime()
+	CheckSaturation()
+	isStopped.Store(true)
+	tasks.Wait()
+	if len(lagSignal) == 0 {
+		t.Errorf("no lag signalled with %d runnable goroutines", 2*maxRunnableCount)
 	}
 }
