@@ -115,3 +115,27 @@ The run with 0.115 cores went on at 120%, and had 0.26% impaired seconds from 7 
 - **Audio bundles ignored an MTU black hole.** They could exceed 1,200 bytes, and only chunks were split.
 
 Not built: longer batches for sound alone, since a saturated shard lengthens them by itself, and joins without a backlog or cheaper refusals, since all requests took 4% at 30%.
+
+## Answers at a fifth of the CPU time
+Two attempts to [answer every request](bugs/unanswered-in-deep-overload.md) had changed what a shard does with its backlog. A trace of the requests by kind showed that the backlog need not exist: a cycle of polls
+took over 700 ms, the longest timeout that a hint could ask for. Every viewer restarted in every cycle, and each answer drew an urgent check with its retransmissions.
+
+The fleet simulation, with 15 s of the fault. The figures are ranges over the seeds. Builds differ by others' changes of the SDK too.
+
+| Variant | Seeds | At 20%: unanswered | Damaged sound, s/min | Under pauses of 850 ms: unanswered | Damaged sound |
+|---|---|---|---|---|---|
+| Before | 4 | 178 to 485 | 4 to 9 | 240 to 344 | 21 to 36 |
+| Not kept: refuse late restarts, which sheds their viewers | 4 | 160 to 486 | 18 to 26 | 133 to 261 | 44 to 48 |
+| Reads first, one answer for all waiting copies, and no rewind | 4 | 0 to 7 | 19 to 38 | 0 to 1 | 17 to 39 |
+| Also a hint of 1,500 ms whenever the shard is 400 ms late | 6 | 0 | 2 to 10 | 0 | 7 to 11 |
+| Not kept: that hint only while no other relay is open | 12 | 0 to 39 | 2 to 18 | 0 to 7 | 17 to 26 |
+| The hint after any pause or wait of 500 ms, 6 reads before the polls, and copies dropped only in a standing backlog | 32; 100 | 0 | 2 to 15 | Some in 21 runs | 15 to 20 |
+| The same with 64 reads | 100 | | | Some in 5 runs | 11 to 18 |
+| **Also copies dropped from the first late read** | 70 | 0 | 2 to 15 | 0 | 11 to 23 |
+
+The hint cut the attempts from 1,300 to 350. Under pauses, the first one still fills the socket, and the shard must empty it in the 150 ms before the next.
+
+- **Gossip is too slow for the decision.** Paused relays look open to each other, and their lag rises only at the third pause. That a viewer is still there after 500 ms says the same at once.
+- **Polling a restarted viewer later** left more time for reads, but damaged 20 to 48 s of sound a minute.
+- **The relay delay stays at most 350 ms.** With 1,150, the SDK repeated a restart only every 1.4 s.
+- Losses on the link can still cost an answer: an earlier series had one unanswered restart in 100 runs.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/native/viewer"
-	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 const deepOverloadDuration = 15 * time.Second
@@ -16,15 +15,28 @@ const deepOverloadDuration = 15 * time.Second
 type answerTracker struct {
 	startTimes                    []time.Time
 	attemptCount, unansweredCount int
+	// flightAttempt is the number of the latest join that has had its server flight.
+	flightAttempt int
+	// isConnected is false before the first admission, and during a recovery.
+	isConnected bool
 }
 
 func (a *answerTracker) recordEvent(event viewer.Event) {
+	if event.Kind == viewer.EventConnected || event.Kind == viewer.EventInterrupted {
+		a.isConnected = event.Kind == viewer.EventConnected
+	}
 	switch {
 	case event.Request == control.KindProbe:
 	case event.Kind == viewer.EventAttemptStarted:
 		a.attemptCount++
 		a.startTimes = append(a.startTimes, event.Time)
+	case event.Kind == viewer.EventHandshake:
+		a.flightAttempt = event.Attempt
 	case event.Kind == viewer.EventAnswered, event.Kind == viewer.EventConnected:
+		a.finishAttempts(event.Time)
+	// The viewer has declined an answer, or has canceled the hedge of a keyframe beside its working connection.
+	case event.Kind == viewer.EventAbandoned && event.Request == control.KindJoin &&
+		(event.Attempt == a.flightAttempt || a.isConnected):
 		a.finishAttempts(event.Time)
 	}
 }
@@ -76,16 +88,18 @@ func findUnansweredAttempts(t *testing.T, scheduleFault func(f *fleet, relay *fl
 	})
 }
 
-// With 20% of its CPU time, a relay reads requests more slowly than its viewers send them.
-func TestKnownIssueUnansweredAttemptsInADeepOverload(t *testing.T) {
+// With 20% of its CPU time, a relay cannot even send all sound.
+func TestFleetAnswersEveryAttemptInADeepOverload(t *testing.T) {
 	t.Parallel()
 	err := findUnansweredAttempts(t, func(f *fleet, relay *fleetRelay, usedCores float64) {
 		f.scheduleLimit(&relay.cpu.quota, 0.2*usedCores, 0, deepOverloadDuration)
 	})
-	testtool.ExpectFailure(t, "unanswered attempts in a deep overload", err)
+	if err != nil {
+		t.Error(err)
+	}
 }
 
-func TestKnownIssueUnansweredAttemptsUnderLongPauses(t *testing.T) {
+func TestFleetAnswersEveryAttemptUnderLongPauses(t *testing.T) {
 	t.Parallel()
 	const pause, period = 850 * time.Millisecond, time.Second
 	err := findUnansweredAttempts(t, func(f *fleet, relay *fleetRelay, _ float64) {
@@ -93,5 +107,7 @@ func TestKnownIssueUnansweredAttemptsUnderLongPauses(t *testing.T) {
 			f.schedulePause(relay, start, start+pause)
 		}
 	})
-	testtool.ExpectFailure(t, "unanswered attempts under long pauses", err)
+	if err != nil {
+		t.Error(err)
+	}
 }

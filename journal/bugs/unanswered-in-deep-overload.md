@@ -1,13 +1,15 @@
-# Attempts get no answer at a fifth of a relay's CPU time (open)
+# Attempts get no answer at a fifth of a relay's CPU time
 
 - **Found by** a model that measured a deep overload ([deep-overload](../deep-overload.md)).
-- **Symptom.** At 20% of their CPU time, or under pauses of 850 ms in each second, relays leave restarts unanswered for over 3 s.
-- **Cause.** The relay drops requests that have waited for 800 ms. But the drops are not the limit: it reads requests more slowly than its viewers send them.
+- **Symptom.** At 20% of their CPU time, or under pauses of 850 ms in each second, relays left restarts unanswered for over 3 s.
+- **Cause.** The relay's gaps exceeded the longest silence timeout that it could hint, so all viewers kept restarting. It read their requests more slowly than they came, and a full socket dropped the newest.
+- **Fix.** A longer hint, and one answer for all waiting copies: see [deep-overload](../deep-overload.md#answers-at-a-fifth-of-the-cpu-time).
+- **Cost.** For 3 s after a pause of 500 ms, the remaining viewers need 1.5 s to detect their relay's crash.
 - **Failed attempts.** In the fleet simulation, 15 s of the fault, three seeds each. The figures are unanswered attempts, of 500 to 1,500.
 
 | Stale requests | At 25% | At 20% | Under pauses |
 |---|---|---|---|
-| Restarts, probes and checks are dropped (kept) | 0, 0, 0 | 58, 296, 345 | 425, 212, 201 |
+| Restarts, probes and checks are dropped (then kept) | 0, 0, 0 | 58, 296, 345 | 425, 212, 201 |
 | Restarts are answered | 5, 0, 0 | 230, 829, 714 | 205, 65, 177 |
 | The same, without a rewind of the media | 0, 35, 0 | 304, 41, 204 | 79, 116, 40 |
 | Checks are answered too | 5, 0, 0 | 589, 769, 3 | 7, 416, 122 |
@@ -19,7 +21,7 @@ A second attempt gave a backlog of stale requests priority over all media. Four 
 
 | Reads before the next polls | At 25% | At 20% | At 10% |
 |---|---|---|---|
-| Up to 6, dropping (kept) | 0, 62, 0, 0 (0 to 8) | 543, 850, 456, 58 (3 to 9) | 888 to 920 |
+| Up to 6, dropping (then kept) | 0, 62, 0, 0 (0 to 8) | 543, 850, 456, 58 (3 to 9) | 888 to 920 |
 | Up to 64, dropping | 20, 1, 0, 0 (0 to 4) | 244, 898, 309, 71 (5 to 14) | 880 to 907 |
 | Up to 64, answering | 0, 0, 0, 0 (1 to 18) | 687, 15, 39, 9 (20 to 26) | 888 to 947 |
 | Unlimited, answering | 1, 0, 0, 0 (0 to 19) | 53, 808, 50, 22 (24 to 38) | 896 to 971 |
@@ -29,6 +31,5 @@ Answers then cost up to half of everybody's sound, whose loss causes more restar
 ## Where no relay can keep the promise
 A refusal costs a read and a send, about 20 µs. A relay does not control how many first requests arrive, so with *c* cores it cannot answer more than 50,000 × *c* a second, even if it does nothing else.
 At 10%, the simulated relay has 0.036 cores for 800 viewers. That is about two answers per viewer-second without any media, feedback or relay link, and a viewer in a silence sends a restart and up to three probes per round.
-Between 10 and 25%, the figures show a conflict between answers and sound, but no such bound.
 
-- **Tests.** `TestKnownIssueUnansweredAttemptsInADeepOverload`, at 20%, and `TestKnownIssueUnansweredAttemptsUnderLongPauses` are expected to fail.
+- **Tests.** `TestFleetAnswersEveryAttemptInADeepOverload`, at 20%, and `TestFleetAnswersEveryAttemptUnderLongPauses`.

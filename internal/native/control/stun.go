@@ -48,14 +48,6 @@ func IsControl(datagram []byte) bool {
 		binary.BigEndian.Uint32(datagram[4:]) == magicCookie && binary.BigEndian.Uint16(datagram[stunHeaderSize:]) == attributeBody
 }
 
-// IsHandshakeRequest reports whether datagram looks like a Request of KindJoin or KindResume.
-func IsHandshakeRequest(datagram []byte) bool {
-	var message envelope
-	body, _ := message.parseMessage(datagram)
-	kind := Kind(body.readUint8())
-	return message.messageType == typeRequest && (kind == KindJoin || kind == KindResume)
-}
-
 // GetFeedbackConnection returns the connection that datagram names, if it looks like a viewer's SRTCP.
 func GetFeedbackConnection(datagram []byte) (ConnectionID, bool) {
 	if len(datagram) < 8 || datagram[0]>>6 != 2 || datagram[1] != FeedbackPacketType {

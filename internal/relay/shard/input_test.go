@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -44,56 +43,67 @@ func TestOnlyABacklogOfFeedbackDelaysThePolls(t *testing.T) {
 	}
 }
 
-func TestOnlyAnOverloadedRelayDropsStaleRequests(t *testing.T) {
-	for _, test := range []struct {
-		servedCount           int
-		age                   time.Duration
-		isHandled, hasBacklog bool
+func TestLateRequestsPrecedeThePolls(t *testing.T) {
+	h := newHarness()
+	h.addPeers(KindSDK, 1)
+	readCount := 0
+	for ; len(h.polled) == 0 && readCount <= maxBacklogReadsPerPoll; readCount++ {
+		h.RunStep(h.now, slices.Repeat(buildProbe(h.now.Add(-backlogRequestAge)), SocketBatchSize))
+	}
+	if readCount != maxBacklogReadsPerPoll {
+		t.Errorf("%d reads before the poll, expected %d", readCount, maxBacklogReadsPerPoll)
+	}
+}
+
+func TestOnlyAStandingBacklogRefusesHandshakes(t *testing.T) {
+	h := newHarness()
+	for index, read := range []struct {
+		delayMs, ageMs int
+		hasBacklog     bool
 	}{
-		{1000, 2 * time.Second, true, false},
-		{100, 100 * time.Millisecond, true, false},
-		{100, 500 * time.Millisecond, true, true},
-		{100, 2 * time.Second, false, true},
+		{0, 2000, false}, // A pause,
+		{100, 900, false},
+		{100, 10, false}, // whose requests are soon read.
+		{400, 400, false},
+		{100, 200, false},
+		{200, 200, true}, // This backlog has lasted for standingBacklogDuration.
+		{999, 0, true},
+		{1, 0, false},
 	} {
-		h, _, _ := startSlowRelay(availability.Value{State: availability.Closed}, test.servedCount)
-		h.runFor(2 * time.Second)
-		h.RunStep(h.now, buildProbe(h.now.Add(-test.age)))
-		if (h.datagramCount == 1) != test.isHandled || h.HasRequestBacklog(h.now) != test.hasBacklog ||
-			h.HasRequestBacklog(h.now.Add(requestBacklogMemory)) {
-			t.Errorf("%d handled, HasRequestBacklog = %v, expected %+v", h.datagramCount, h.HasRequestBacklog(h.now), test)
+		h.now = h.now.Add(time.Duration(read.delayMs) * time.Millisecond)
+		h.RunStep(h.now, buildProbe(h.now.Add(-time.Duration(read.ageMs)*time.Millisecond)))
+		if h.HasRequestBacklog(h.now) != read.hasBacklog || h.datagramCount != index+1 {
+			t.Errorf("read %d: HasRequestBacklog = %v and %d handled, expected %+v and all",
+				index, h.HasRequestBacklog(h.now), h.datagramCount, read)
 		}
 	}
 }
 
-func TestStaleJoinsAndResumesAreStillAnswered(t *testing.T) {
-	for _, kind := range []control.Kind{control.KindJoin, control.KindResume} {
-		h, _, _ := startSlowRelay(availability.Value{State: availability.Closed}, 100)
-		h.runFor(2 * time.Second)
+func TestOnlyLateCopiesThatPrecedeTheAnswerAreDropped(t *testing.T) {
+	kinds := []control.Kind{control.KindJoin, control.KindResume, control.KindRestart, control.KindProbe, control.KindCheck}
+	for _, kind := range kinds {
+		h := newHarness()
+		startTime := h.now
 		request := control.Request{Kind: kind, Show: testShow, Transaction: control.NewTransactionID(0)}
-		data := request.Encode(control.Key{}, control.MinJoinSize)
-		h.RunStep(h.now, []udpio.Datagram{{Data: data, ReceiveTime: h.now.Add(-2 * time.Second)}})
-		if h.datagramCount != 1 || !h.HasRequestBacklog(h.now) {
-			t.Errorf("%v: %d handled, HasRequestBacklog = %v, expected 1 and true",
-				kind, h.datagramCount, h.HasRequestBacklog(h.now))
-		}
-	}
-}
-
-func TestDropsContinueUntilTheQueueIsShort(t *testing.T) {
-	h, _, _ := startSlowRelay(availability.Value{State: availability.Closed}, 100)
-	h.runFor(2 * time.Second)
-	for index, read := range []struct{ ageMs, count, expectedHandledCount int }{
-		{900, SocketBatchSize, 0},
-		{200, SocketBatchSize, 0},
-		{50, SocketBatchSize, SocketBatchSize},
-		{700, SocketBatchSize, SocketBatchSize},
-		{900, 1, 0}, // This read empties the socket.
-		{200, 1, 1},
-	} {
-		h.datagramCount = 0
-		h.RunStep(h.now, slices.Repeat(buildProbe(h.now.Add(-time.Duration(read.ageMs)*time.Millisecond)), read.count))
-		if h.datagramCount != read.expectedHandledCount {
-			t.Errorf("read %d: %d requests were handled, expected %+v", index, h.datagramCount, read)
+		for index, read := range []struct {
+			name              string
+			receiveMs, readMs int
+			isHandled         bool
+		}{
+			{"late request", 0, 2000, true},
+			{"its late copy", 1000, 2001, false},
+			{"a recent copy", 1900, 2002, true},
+			{"a late copy that follows the answer", 2100, 3000, true},
+		} {
+			request.Transaction[len(request.Transaction)-1] = byte(index) // The send time.
+			h.datagramCount, h.now = 0, startTime.Add(time.Duration(read.readMs)*time.Millisecond)
+			h.RunStep(h.now, []udpio.Datagram{{
+				Data:        request.Encode(control.Key{}, control.MinJoinSize),
+				ReceiveTime: startTime.Add(time.Duration(read.receiveMs) * time.Millisecond),
+			}})
+			if (h.datagramCount == 1) != read.isHandled {
+				t.Errorf("%v: %d handled, expected %+v", kind, h.datagramCount, read)
+			}
 		}
 	}
 }
