@@ -128,6 +128,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [show-cost](show-cost.md): allocations and CPU time of ingest and of pulling a show
 - [overload](overload.md): measured capacity, one availability value, and five steps of degradation
 - [deep-overload](deep-overload.md): why relays collapsed with 30% of their CPU time, and what sound alone costs
+- [stolen-time](stolen-time.md): refusals after pauses, stops of the world and a starved gateway on a busy hypervisor
 - [join-storm](join-storm.md): keeping throughput at twice the capacity, and the generator's lag at 10,000 joins a second
 - [joins-during-faults](joins-during-faults.md): passes that name a dead relay, and redirects to a slow one
 - [crash-herd](crash-herd.md): a herd that moves twice
