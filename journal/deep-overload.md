@@ -133,6 +133,8 @@ The fleet simulation, with 15 s of the fault. The figures are ranges over the se
 | The same with 64 reads | 100 | | | Some in 5 runs | 11 to 18 |
 | **Also copies dropped from the first late read** | 70 | 0 | 2 to 15 | 0 | 11 to 23 |
 
+Milder brownouts did not change. Over 10 seeds, 8.8% of the seconds were impaired before and 9.7% after at a share of 60%, and 47 and 45% at 30%. Seeds differ by more.
+
 The hint cut the attempts from 1,300 to 350. Under pauses, the first one still fills the socket, and the shard must empty it in the 150 ms before the next.
 
 - **Gossip is too slow for the decision.** Paused relays look open to each other, and their lag rises only at the third pause. That a viewer is still there after 500 ms says the same at once.

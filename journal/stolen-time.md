@@ -49,3 +49,12 @@ Beyond that point the relays keep their viewers and refuse joins, so the join ra
 - **`GOGC=400`** cut the relays' collections to 24 or 32, and their stops to 0.3 to 0.7 s. Two of its three runs had 9 and 22% real steal time and collapsed. The host may charge the new pages, so the cap stays low.
 - **Four shards and processors** used 5.6 cores instead of 6.4, and still refused 7% of the joins.
 - **Workers that follow their core without `LockOSThread`** avoid a handoff at each preemption. The generator's lag p99 was 38.5 against 52 ms in one pair, but other runs with the lock had 34 to 41.
+
+## The generator and the cost of a join
+Neither was changed.
+
+- The generator collected no garbage during the shortened showtime, and the runtime's scavenger returns none of its reserved heap. The runtime does force a collection 120 s after the reservation.
+  In one run of `big-night.toml`, the lag p99 of those 5 s was 5.8 ms instead of 3.8. A stall of 2 s did not occur.
+- Its profile is flat: 33% system calls, 15% the SDK's polls, 14% its packets, 8% the request for a pass, and 6% each for the scheduler, prefetching and allocation.
+- `Pass.MatchToken` is 1.9% of the relays' samples in a whole showtime, and the token's key fingerprint 2.8% of the gateway's. `RegionTime` already caches its median.
+  A third of a join's allocations in the benchmark are expanded AES keys.
