@@ -64,6 +64,23 @@ The backend then has `show.host_reconnecting`, where 0.3.1 had `show.live`, and 
 never returns, the end takes 10 minutes instead of 70 s. A false end closes a sale, and a late one does not. A partition that is longer than 10 minutes, or
 whose gateways are all outside the relay's zone or machine, still ends a show that 0.3.1 kept.
 
+### A lost packet
+
+`big-night.toml` limits a post to 500 ms at p99, with round trips of 40 to 150 ms and 0.1% loss. Seed 932 took 505 ms, although its three round trips make 383 ms, and seed 4001 took 450 ms for 274.
+A post crosses a client's stream four times, and the emulated loss of one segment holds up all later messages for a round trip and 200 ms. That delays about 3% of the posts.
+A model of those stalls gave 500 and 427 ms for the two seeds, and these p99 values for the options:
+
+| Option | Seed 932 | Seed 4001 | Round trips of 140, 145 and 100 ms |
+|---|---|---|---|
+| No change | 500 | 427 | 627 |
+| An eighth of the messages between voters, which was our first guess | 500 | 420 | 607 |
+| The leader moves to the best region | 431 | 427 | 552 |
+| **Each message of a client on two connections** | 389 | 280 | 441 |
+
+Between voters, the other followers already hide a stall. Only the last option was built. Seed 932 then took 396 ms, in one run. The leader's CPU time in `TestRegistryBenchmark` rose from 61 to 67 s
+to 96 s in 50 s, in runs with different steal times. So only a client that cues pass gets a spare connection, and only if the leader is in another region. A real network recovers a busy
+stream in about one round trip, so the gain there is smaller.
+
 ### A standby that is lost with the source
 
 Their sessions expire up to a heartbeat apart, and the standby's last report still said that it was sending, so it went live in between. Before an expiry, the leader now

@@ -25,6 +25,8 @@ const (
 	// redialInterval is how long an attempt may take before another starts beside it, which finds a healed network
 	// sooner than TCP's retransmissions do.
 	redialInterval = 2 * time.Second
+	// spareRedialInterval follows the end of a spare connection.
+	spareRedialInterval = 10 * time.Second
 )
 
 // ClientOptions configures a Client.
@@ -109,7 +111,10 @@ func (c *Client) connect(ctx context.Context) *voterStream {
 		stream, err := c.options.RPCClient.OpenStream(streamContext, address, streamPath)
 		if err == nil {
 			opened()
-			_, err = receiveMessage[leaderMessage](stream, state.SessionTimeout)
+			var greeting []byte
+			if greeting, err = stream.Receive(state.SessionTimeout); err == nil {
+				err = state.Decode(greeting, &leaderMessage{})
+			}
 		}
 		if err == nil && keepStream() {
 			select {
@@ -144,14 +149,15 @@ func (c *Client) runStream(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()
-	stream := c.connect(ctx)
-	if stream == nil {
+	voter := c.connect(ctx)
+	if voter == nil {
 		return ctx.Err()
 	}
+	stream, isNearLeader := newRedundantStream(ctx, voter.Stream, 1), slices.Contains(c.options.NearVoters, voter.address)
 	c.mutex.Lock()
 	c.isConnected, c.reports.mustOpenSession = true, c.session != 0
 	c.output.Delivered = append(c.output.Delivered, c.events.recentSerials...)
-	c.events.isNearLeader = slices.Contains(c.options.NearVoters, stream.address)
+	c.events.isNearLeader = isNearLeader
 	c.queuePing(time.Now())
 	c.mutex.Unlock()
 	tasks.Go(func() {
@@ -161,13 +167,30 @@ func (c *Client) runStream(ctx context.Context) error {
 			}
 		})
 	})
-	tasks.Go(func() { sendMessages(ctx, stream.Stream, c.wake, c.takeOutput) })
+	tasks.Go(func() { sendMessages(ctx, stream, c.wake, c.takeOutput) })
 	for {
-		message, err := receiveMessage[leaderMessage](stream.Stream, state.SessionTimeout)
+		var message leaderMessage
+		encoded, err := stream.Receive()
+		if err == nil {
+			err = state.Decode(encoded, &message)
+		}
 		if err != nil {
 			return err
 		}
+		if message.SpareKey != "" && !isNearLeader {
+			go c.maintainSpare(stream, voter.address, message.SpareKey)
+		}
 		c.handleMessage(&message)
+	}
+}
+
+// maintainSpare gives stream a spare connection for as long as it lasts. A voter that only forwards the stream refuses it.
+func (c *Client) maintainSpare(stream *redundantStream, address, key string) {
+	for ; stream.ctx.Err() == nil; periodic.Sleep(stream.ctx, spareRedialInterval) {
+		if spare, err := c.options.RPCClient.OpenStream(stream.ctx, address, sparePath); err == nil {
+			_ = spare.Send([]byte(key)) // runSpare fails too.
+			stream.runSpare(spare)
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"sync"
@@ -116,7 +117,12 @@ func (d *deployment) createNode(name string) *testNode {
 	n := &testNode{decisions: map[string]succession.Decision{}}
 	n.ctx, n.kill = context.WithCancel(d.ctx)
 	n.process = d.network.AddNode(n.ctx, name+":1")
-	n.Client = d.StartClient(n.ctx, n.process.Client, state.Node{Name: name, Region: getRegion(name), Role: "relay"})
+	n.Client = registry.NewClient(registry.ClientOptions{
+		Node: state.Node{Name: name, Region: getRegion(name), Role: "relay"}, Voters: d.Addresses,
+		NearVoters: slices.DeleteFunc(slices.Clone(d.Addresses), func(address string) bool { return getRegion(address) != getRegion(name) }),
+		RPCClient:  n.process.Client, GetRegionTime: time.Now, Logger: slog.New(slog.DiscardHandler),
+	})
+	go n.Run(n.ctx)
 	n.SetDecisionHandler(func(decision succession.Decision) {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()

@@ -2,12 +2,13 @@ package registry
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/consensus"
 	"github.com/liverelay/liverelay/internal/shows/state"
 	"github.com/liverelay/liverelay/internal/support/periodic"
@@ -33,6 +34,8 @@ type leadership struct {
 	// cueIndex counts the confirmations.
 	cueIndex uint64
 	lender   lender
+	// spareOffers maps each servedClient.spareKey to its *redundantStream.
+	spareOffers sync.Map
 }
 
 // link outlasts the streams of one session.
@@ -54,9 +57,11 @@ type confirmation struct {
 
 // servedClient is one stream.
 type servedClient struct {
-	stream  *rpc.Stream
-	session state.SessionID
-	wake    signal
+	stream *redundantStream
+	// spareKey is empty until offerSpare.
+	spareKey string
+	session  state.SessionID
+	wake     signal
 	// output collects the next message. Its decisions are made when it is sent, so a slow client gets only the latest.
 	output       leaderMessage
 	changedShows map[string]bool
@@ -166,12 +171,12 @@ func (l *leadership) handleEffects(applied *appliedCommand) {
 	l.lendEvents(time.Now())
 }
 
-func (l *leadership) serveClient(ctx context.Context, stream *rpc.Stream, messages <-chan []byte) {
-	client := &servedClient{stream: stream, wake: make(signal, 1), changedShows: map[string]bool{}}
+func (l *leadership) serveClient(stream *redundantStream) {
+	ctx, client := stream.ctx, &servedClient{stream: stream, wake: make(signal, 1), changedShows: map[string]bool{}}
 	defer l.removeClient(client)
 	client.wake.raise()
 	go sendMessages(ctx, stream, client.wake, func() leaderMessage { return l.takeOutput(client) })
-	for encoded := range messages {
+	for encoded, err := stream.Receive(); err == nil; encoded, err = stream.Receive() {
 		var message clientMessage
 		if err := state.Decode(encoded, &message); err != nil {
 			l.options.Logger.Warn("a client of the registry has sent an invalid message", "error", err)
@@ -252,6 +257,17 @@ func (l *leadership) removeClient(client *servedClient) {
 	l.removeBorrower(time.Now(), client)
 }
 
+// offerSpare is only for the clients that cues pass, because a spare doubles a client's traffic. client may be nil.
+func (l *leadership) offerSpare(client *servedClient) {
+	if client == nil || client.spareKey != "" {
+		return
+	}
+	key := rand.Text()
+	client.spareKey, client.output.SpareKey = key, key
+	l.spareOffers.Store(key, client.stream)
+	context.AfterFunc(client.stream.ctx, func() { l.spareOffers.Delete(key) })
+}
+
 func (c *servedClient) sendReply(answer reply) {
 	c.output.Replies = append(c.output.Replies, answer)
 	c.wake.raise()
@@ -300,6 +316,8 @@ func (l *leadership) awaitConfirmation(waiting *confirmation, arrivalTime time.T
 		return
 	}
 	link := l.getLink(source)
+	l.offerSpare(link.client)
+	l.offerSpare(waiting.client)
 	l.cueIndex++
 	waiting.index, link.confirmations = l.cueIndex, append(link.confirmations, waiting)
 	waiting.timer = time.AfterFunc(confirmationTimeout-time.Since(arrivalTime), func() {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/media/cue"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/shows"
@@ -18,7 +17,9 @@ const (
 	// streamPath is for clients, and forwardedStreamPath for a voter that passes a client's stream on to the leader.
 	streamPath          = "/v1/registry/stream"
 	forwardedStreamPath = "/v1/registry/forwarded-stream"
-	localQueryPath      = "/v1/registry/query"
+	// sparePath is for the spare of a redundantStream. Its first message is leaderMessage.SpareKey.
+	sparePath      = "/v1/registry/spare"
+	localQueryPath = "/v1/registry/query"
 
 	// heartbeatInterval applies while a client has a connection or a call, and idleHeartbeatInterval otherwise.
 	heartbeatInterval     = 500 * time.Millisecond
@@ -66,6 +67,8 @@ type leaderMessage struct {
 	CueIndex          uint64      `cbor:"5,keyasint,omitzero"`
 	Events            []lentEvent `cbor:"6,keyasint,omitempty"`
 	PendingEventCount int         `cbor:"7,keyasint,omitzero"`
+	// SpareKey offers a spare connection. It is set once, when a stream first carries a post or its confirmation.
+	SpareKey string `cbor:"8,keyasint,omitzero"`
 }
 
 type reply struct {
@@ -101,17 +104,9 @@ type localAnswer struct {
 // IsProvisional makes rpc.CallHedged prefer another voter's answer.
 func (a localAnswer) IsProvisional() bool { return !a.HasLeader }
 
-func receiveMessage[Message any](stream *rpc.Stream, idleTimeout time.Duration) (message Message, err error) {
-	encoded, err := stream.Receive(idleTimeout)
-	if err == nil {
-		err = state.Decode(encoded, &message)
-	}
-	return message, err
-}
-
 // sendMessages sends the result of takeOutput after each signal, until ctx ends. What accumulates during one
 // Send goes into the next message.
-func sendMessages[Message any](ctx context.Context, stream *rpc.Stream, wake signal, takeOutput func() Message) {
+func sendMessages[Message any](ctx context.Context, stream *redundantStream, wake signal, takeOutput func() Message) {
 	for {
 		select {
 		case <-ctx.Done():

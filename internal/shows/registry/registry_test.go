@@ -116,6 +116,32 @@ func TestUnreachableRegionEndsItsShowsAfterTenMinutes(t *testing.T) {
 	})
 }
 
+func TestOnlyClientsThatCuesPassSendEachMessageTwice(t *testing.T) {
+	runDeployment(t, func(d *deployment) {
+		gateway, origin, other := d.startNode("x-gateway"), d.startNode("y-relay"), d.startNode("z-relay")
+		origin.publish(testShow, false)
+		other.publish("hats", false)
+		countMessages := func() (counts [3]int64) {
+			time.Sleep(5 * time.Second)
+			for _, sign := range []int64{-1, 1} {
+				for index, n := range []*testNode{gateway, origin, other} {
+					counts[index] += sign * n.process.SentMessageCount.Load()
+				}
+				time.Sleep(20 * time.Second)
+			}
+			return counts
+		}
+		time.Sleep(time.Second / 4) // No heartbeat coincides with a reading.
+		before := countMessages()
+		if status := getStatus(gateway.postCue(makeCue("sale", "", 1))); status != 204 {
+			t.Fatalf("status = %d, expected 204", status)
+		}
+		if after, expected := countMessages(), [3]int64{2 * before[0], 2 * before[1], before[2]}; after != expected || before[0] == 0 {
+			t.Errorf("messages in 20 s = %v, expected %v", after, expected)
+		}
+	})
+}
+
 func TestStandbyThatIsLostTogetherWithTheSourceDoesNotGoLive(t *testing.T) {
 	t.Parallel()
 	for _, offset := range []time.Duration{0, 500 * time.Millisecond, 2 * time.Second} {

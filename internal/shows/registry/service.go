@@ -134,6 +134,7 @@ func (s *Service) GetTime() time.Time {
 func (s *Service) RegisterHandlers(mux *http.ServeMux, group *consensus.Group) {
 	s.group = group
 	rpc.Handle(mux, localQueryPath, s.answerLocalQuery)
+	rpc.HandleStream(mux, sparePath, s.serveSpare)
 	for path, mayForward := range map[string]bool{streamPath: true, forwardedStreamPath: false} {
 		rpc.HandleStream(mux, path, func(stream *rpc.Stream) { s.serveStream(stream, mayForward) })
 	}
@@ -171,27 +172,14 @@ func (s *Service) getTerm() *term {
 }
 
 // serveStream keeps the stream silent until this voter leads, or the client has found no other way to the leader.
-func (s *Service) serveStream(stream *rpc.Stream, mayForward bool) {
+func (s *Service) serveStream(primary *rpc.Stream, mayForward bool) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	messages := make(chan []byte)
-	go func() {
-		defer close(messages)
-		for {
-			message, err := stream.Receive(state.SessionTimeout)
-			if err != nil {
-				return
-			}
-			select {
-			case messages <- message:
-			case <-ctx.Done():
-			}
-		}
-	}()
+	stream := newRedundantStream(ctx, primary, 0)
 	for current := s.getTerm(); current != nil; current = s.getTerm() {
 		if current.leadership != nil {
 			defer context.AfterFunc(current.ctx, stream.Close)()
-			current.leadership.serveClient(ctx, stream, messages)
+			current.leadership.serveClient(stream)
 			return
 		}
 		var forwardingTimer <-chan time.Time
@@ -199,11 +187,13 @@ func (s *Service) serveStream(stream *rpc.Stream, mayForward bool) {
 			forwardingTimer = time.After(forwardingDelay)
 		}
 		select {
-		case <-messages: // A client sends nothing first, so it has left.
+		case <-stream.ctx.Done():
+			return
+		case <-stream.primaryMessages: // A client sends nothing first.
 			return
 		case <-forwardingTimer:
 			if leaderStream, err := s.options.RPCClient.OpenStream(current.ctx, current.leader, forwardedStreamPath); err == nil {
-				forwardStream(stream, messages, leaderStream)
+				forwardStream(stream, leaderStream)
 				return
 			}
 		case <-current.ctx.Done():
@@ -211,7 +201,7 @@ func (s *Service) serveStream(stream *rpc.Stream, mayForward bool) {
 	}
 }
 
-func forwardStream(stream *rpc.Stream, messages <-chan []byte, leaderStream *rpc.Stream) {
+func forwardStream(stream *redundantStream, leaderStream *rpc.Stream) {
 	defer leaderStream.Close()
 	go func() {
 		defer stream.Close()
@@ -221,9 +211,18 @@ func forwardStream(stream *rpc.Stream, messages <-chan []byte, leaderStream *rpc
 			}
 		}
 	}()
-	for message := range messages {
-		if leaderStream.Send(message) != nil {
+	for {
+		if message, err := stream.Receive(); err != nil || leaderStream.Send(message) != nil {
 			return
+		}
+	}
+}
+
+func (s *Service) serveSpare(spare *rpc.Stream) {
+	key, err := spare.Receive(state.SessionTimeout)
+	if current := s.getTerm(); err == nil && current != nil && current.leadership != nil {
+		if stream, found := current.leadership.spareOffers.Load(string(key)); found {
+			stream.(*redundantStream).runSpare(spare)
 		}
 	}
 }
