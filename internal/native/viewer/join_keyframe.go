@@ -3,6 +3,8 @@ package viewer
 import (
 	"slices"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/transport"
 )
 
 // keyframeStallTimeout, beyond a round trip, covers a repair whose first request is lost. See journal/slow-machines.md.
@@ -44,7 +46,7 @@ func (h *keyframeHedge) poll(now time.Time) time.Time {
 	if !isIncomplete {
 		return time.Time{}
 	}
-	if deadline := pickLater(progressTime, h.admissionTime).Add(e.network.rtt() + keyframeStallTimeout); now.Before(deadline) {
+	if deadline := transport.PickLater(progressTime, h.admissionTime).Add(e.network.rtt() + keyframeStallTimeout); now.Before(deadline) {
 		return deadline
 	}
 	h.isSpent = true

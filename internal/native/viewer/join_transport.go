@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
@@ -54,7 +55,7 @@ func (t *joinTransport) recordRefusal(now time.Time, path udpio.Path, refusal *c
 	case !path.TCP:
 		t.useTCP, t.earliestTCPTime = false, now.Add(refusal.RetryAfter+refusedTCPDelay)
 	case !t.network.useTCP && (refusal.Status == control.StatusRetryAfter || refusal.IsUDPLate):
-		t.useTCP, t.earliestTCPTime = false, pickLater(t.earliestTCPTime, now.Add(doubtfulTCPDelay))
+		t.useTCP, t.earliestTCPTime = false, transport.PickLater(t.earliestTCPTime, now.Add(doubtfulTCPDelay))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/transport"
 )
 
 // journal/recovery-timing.md and journal/conditional-resume.md have the measurements behind these values.
@@ -89,7 +90,7 @@ func (r *recovery) hedgeLateResume(now time.Time, relay target) {
 	e := r.engine
 	t, rtt := e.transactions.find(isAwaitedResume), e.network.rtt()
 	delay := t.request.Condition.Hold + rtt + lateResumeDelay + lateAnswerFactor*max(r.probeDelay-rtt, 0)
-	isLate := now.Sub(pickLater(t.subject.StartTime, r.linkTime)) >= delay
+	isLate := now.Sub(transport.PickLater(t.subject.StartTime, r.linkTime)) >= delay
 	if isLate && !t.isHedged && e.estimateRelayDelay(r.startTime) == 0 && e.session.shareTicket(t.request.Epoch) {
 		hedge := e.transactions.start(now, e.resumer.makeResume(relay))
 		t.isHedged, hedge.isHedged = true, true

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/transport"
 )
 
 // A failover is a join in other regions that runs beside a recovery's restarts and probes. It ends as soon as the
@@ -25,7 +26,7 @@ func (r *recovery) planFailover(now time.Time) {
 	if r.shouldBackOff(now) || r.engine.network.useTCP {
 		delay = otherRegionProbeDelay // An overloaded relay may be only late, and a probe over TCP needs a connection.
 	}
-	r.failoverTime = pickLater(now.Add(delay), r.earliestMoveTime)
+	r.failoverTime = transport.PickLater(now.Add(delay), r.earliestMoveTime)
 }
 
 // pollFailover starts a failover if the whole region has stayed silent, and ends one that is of no use.
@@ -52,7 +53,7 @@ func (r *recovery) pollFailover(now time.Time) {
 		e.endFailover(now)
 	case e.join.state == joinAwaitingToken:
 		r.failoverStartTime = now
-	case now.Sub(pickLater(r.failoverStartTime, e.join.regions.answerTime)) > failoverTimeout+e.network.rtt():
+	case now.Sub(transport.PickLater(r.failoverStartTime, e.join.regions.answerTime)) > failoverTimeout+e.network.rtt():
 		e.endFailover(now)
 	}
 }
@@ -89,7 +90,7 @@ func (r *recovery) recordRegionAnswer(now time.Time, t *transaction, status cont
 }
 
 func (r *recovery) lacksRegionOffer(now time.Time) bool {
-	return now.Sub(pickLater(r.startTime, r.regionOfferTime)) >= otherRegionProbeDelay
+	return now.Sub(transport.PickLater(r.startTime, r.regionOfferTime)) >= otherRegionProbeDelay
 }
 
 // confirmSilence asks the session's region again, now that the link is known to work.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/transport"
 )
 
 const (
@@ -34,7 +35,7 @@ func (r refusals) isRefused(now time.Time, address netip.AddrPort) bool {
 // retryTime returns the end of relay's latest retry-after, or the zero time.
 func (r refusals) retryTime(relay control.Relay) (end time.Time) {
 	for _, address := range relay.Addresses {
-		end = pickLater(end, r[address])
+		end = transport.PickLater(end, r[address])
 	}
 	return end
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/liverelay/liverelay/internal/crypto/dtls13"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/transport"
 )
 
 const (
@@ -107,7 +108,7 @@ func (r *resumer) repeatOnPresentPath(now time.Time, t *transaction) {
 func (r *resumer) limitLifetimes(now time.Time) {
 	for _, t := range r.engine.transactions.pending {
 		if isResume(t) && t.expiry.IsZero() {
-			t.expiry = pickLater(now.Add(resumeTimeout), t.subject.StartTime.Add(maxAnswerDelay))
+			t.expiry = transport.PickLater(now.Add(resumeTimeout), t.subject.StartTime.Add(maxAnswerDelay))
 			t.interval = max(t.interval, refusedRoundInterval)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
@@ -27,7 +28,7 @@ func (r *recovery) closeSilentConnections(now time.Time, output udpio.Output) {
 	minTimeout := max(2*e.network.rtt(), r.probeDelay) + tcpRepairTime + e.estimateRelayDelay(r.startTime)
 	isOverdue := func(t *transaction) bool {
 		sendTime := t.subject.StartTime
-		return t.request.Kind == control.KindProbe && t.subject.Path.TCP && sendTime.After(pickLater(silenceTime, r.tcpCloseTime)) &&
+		return t.request.Kind == control.KindProbe && t.subject.Path.TCP && sendTime.After(transport.PickLater(silenceTime, r.tcpCloseTime)) &&
 			now.Sub(sendTime) > max(minTimeout, sendTime.Sub(silenceTime))
 	}
 	if e.network.useTCP && e.transactions.find(isOverdue) != nil {

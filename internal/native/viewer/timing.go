@@ -11,10 +11,3 @@ func addJitter(random *rand.PCG, interval time.Duration) time.Duration {
 }
 
 func isDue(now, deadline time.Time) bool { return !deadline.IsZero() && !now.Before(deadline) }
-
-func pickLater(first, second time.Time) time.Time {
-	if second.After(first) {
-		return second
-	}
-	return first
-}

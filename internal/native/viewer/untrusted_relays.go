@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/transport"
 )
 
 const (
@@ -76,7 +77,7 @@ func (j *join) handleUntrusted(now time.Time, t *transaction, err error) {
 		return
 	}
 	hasTimedOut := e.config.TrustRefreshTimeout == 0 &&
-		now.Sub(pickLater(u.firstFailureTime, u.refusalTime)) >= untrustedMinorityTimeout
+		now.Sub(transport.PickLater(u.firstFailureTime, u.refusalTime)) >= untrustedMinorityTimeout
 	if hasTimedOut || u.isMajority(e.config.Regions, familyOf(address)) {
 		e.stop(err)
 	}
