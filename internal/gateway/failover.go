@@ -22,6 +22,9 @@ const (
 	// one's answers, and a publisher stays where it has started.
 	spillDelay   = time.Second
 	relayTimeout = 3 * time.Second
+	// maxHedgeBacklog is the number of unanswered offers from which a relay gets no hedge. The gateway or all relays are
+	// busy then, and hedges would multiply their load.
+	maxHedgeBacklog = 32
 	// failureLifetime is how long an unreachable relay is tried last. It covers gossip's detection time.
 	failureLifetime = 10 * time.Second
 )
@@ -85,6 +88,23 @@ func partitionRelays(
 	return rest, matches
 }
 
+// backlogTable counts the unanswered offers of each relay.
+type backlogTable struct {
+	mutex  sync.Mutex
+	counts map[ids.RelayID]int
+}
+
+// addOffers returns the new count.
+func (b *backlogTable) addOffers(relay ids.RelayID, change int) int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	count := b.counts[relay] + change
+	if b.counts[relay] = count; count == 0 {
+		delete(b.counts, relay)
+	}
+	return count
+}
+
 type relayOffer struct {
 	relay   membership.Member
 	request *signaling.CreateSessionRequest
@@ -113,6 +133,7 @@ func (g *gateway) createSession(offers []relayOffer) (creationResult, error) {
 			if startedCount > 0 {
 				g.failovers.Inc()
 			}
+			g.backlogs.addOffers(offers[startedCount].relay.ID, 1)
 			go g.offerToRelay(offers[startedCount].relay, offers[startedCount].request, results, done)
 			startedCount++
 			pendingCount++
@@ -121,8 +142,7 @@ func (g *gateway) createSession(offers []relayOffer) (creationResult, error) {
 		if startedCount < len(offers) && offers[startedCount-1].relay.OriginOnly && !offers[startedCount].relay.OriginOnly {
 			delay = spillDelay
 		}
-		select {
-		case result := <-results:
+		if result, hasResult := g.waitForResult(results, delay, offers[startedCount:]); hasResult {
 			if result.err == nil || isClientError(result.err) {
 				return result, result.err
 			}
@@ -130,10 +150,39 @@ func (g *gateway) createSession(offers []relayOffer) (creationResult, error) {
 				failure = errRegionFull
 			}
 			pendingCount--
-		case <-time.After(delay):
 		}
 	}
 	return creationResult{}, failure
+}
+
+// waitForResult returns false once delay has passed and selectHedge has succeeded.
+func (g *gateway) waitForResult(
+	results <-chan creationResult, delay time.Duration, remainingOffers []relayOffer,
+) (_ creationResult, hasResult bool) {
+	for ; ; delay = hedgeDelay {
+		select {
+		case result := <-results:
+			return result, true
+		case <-time.After(delay):
+		}
+		if g.selectHedge(remainingOffers) {
+			return creationResult{}, false
+		}
+	}
+}
+
+// selectHedge moves the first offer whose relay has no backlog to the front, but passes no offer of another kind.
+func (g *gateway) selectHedge(offers []relayOffer) bool {
+	for index, offer := range offers {
+		if offer.request != offers[0].request || offer.relay.OriginOnly != offers[0].relay.OriginOnly {
+			break
+		}
+		if g.backlogs.addOffers(offer.relay.ID, 0) < maxHedgeBacklog {
+			offers[0], offers[index] = offer, offers[0]
+			return true
+		}
+	}
+	return false
 }
 
 // offerToRelay sends its result to results. Once done is closed, it deletes the session instead.
@@ -141,6 +190,7 @@ func (g *gateway) offerToRelay(relay membership.Member, request *signaling.Creat
 	ctx, cancel := context.WithTimeout(context.Background(), relayTimeout)
 	defer cancel()
 	state, err := rpc.Call[any, signaling.SessionState](ctx, g.RPCClient, relay.NodeAddress, signaling.CreateSessionPath, request)
+	g.backlogs.addOffers(relay.ID, -1)
 	if _, isRefusal := errors.AsType[*rpc.Error](err); g.failures.recordCall(relay.ID, err != nil && !isRefusal) {
 		g.Logger.Warn("relay does not answer", "relay", relay.Name, "error", err)
 	}

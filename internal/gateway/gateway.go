@@ -72,6 +72,7 @@ type gateway struct {
 	// offerSlots has one item for each offer in progress.
 	offerSlots chan struct{}
 	failures   failureTable
+	backlogs   backlogTable
 	failovers  prometheus.Counter
 	refusals   prometheus.Counter
 	// previousRelays is only a hint: any gateway can serve any offer.
@@ -84,6 +85,7 @@ type gateway struct {
 func NewServer(options Options) *http.Server {
 	factory := promauto.With(options.Registerer)
 	g := &gateway{Options: options, offerSlots: make(chan struct{}, maxPendingOffers)}
+	g.backlogs.counts = map[ids.RelayID]int{}
 	g.failovers = factory.NewCounter(prometheus.CounterOpts{
 		Name: "liverelay_gateway_failovers_total", Help: "Offers sent to another relay after a refusal, a failure or a delay.",
 	})
