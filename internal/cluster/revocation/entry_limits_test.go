@@ -28,9 +28,11 @@ func raiseToMilliseconds(t *testing.T, list *List, subjectLifetime time.Duration
 func TestEntryThatAnOlderReleaseHasRaisedToMilliseconds(t *testing.T) {
 	for _, subjectLifetime := range []time.Duration{2 * time.Hour, DefaultLifetime, 10 * DefaultLifetime} {
 		list := startRegion(t)[0]
+		// The clock may pass a second at any point, so the covered token precedes the entries.
+		earlier := issueToken(-time.Hour)
 		misdated := raiseToMilliseconds(t, list, subjectLifetime)
 		requireCovered(t, list, misdated, true)
-		requireCovered(t, list, issueToken(-time.Hour), true)
+		requireCovered(t, list, earlier, true)
 		if list.IsShowEnded("name", issueToken(-time.Hour+time.Second)) {
 			t.Error("a token from a second after the end is refused")
 		}
@@ -41,8 +43,9 @@ func TestEntryThatAnOlderReleaseHasRaisedToMilliseconds(t *testing.T) {
 func TestRevocationAfterARaiseToMillisecondsCoversTheTokensSince(t *testing.T) {
 	for _, isOlderRelease := range []bool{false, true} {
 		list := startRegion(t)[0]
+		earlier := issueToken(-time.Hour)
 		raiseToMilliseconds(t, list, 10*DefaultLifetime)
-		requireCovered(t, list, issueToken(-time.Hour), true)
+		requireCovered(t, list, earlier, true)
 		time.Sleep(time.Second)
 		unused := issueToken(0)
 		var entries []Entry
