@@ -70,6 +70,8 @@ type fleet struct {
 	// endTime, if not 0, ends every show for the tokens issued up to then.
 	endTime    atomic.Int64
 	tokenCount atomic.Uint64
+	// offerTimes holds each result of NewOfferTime, in Unix microseconds.
+	offerTimes sync.Map
 
 	mutex sync.Mutex
 	// sessions holds each upstream's admitted sessions.
@@ -232,6 +234,17 @@ func (f *fleet) findNode(address string) *node {
 	value, _ := f.nodesByAddress.Load(address)
 	found, _ := value.(*node)
 	return found
+}
+
+// NewOfferTime never repeats another node's result. In virtual time many offers arrive in the same microsecond, and
+// 1 in 256 pairs of them would get one connection ID.
+func (n *node) NewOfferTime() time.Time {
+	for {
+		offerTime := n.Manager.NewOfferTime()
+		if _, isUsed := n.fleet.offerTimes.LoadOrStore(offerTime.UnixMicro(), nil); !isUsed {
+			return offerTime
+		}
+	}
 }
 
 func (n *node) canReach(other *node) bool {
