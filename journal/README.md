@@ -102,6 +102,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [generator-speed](generator-speed.md): keeping the generator's delay out of the results
 - [failure-scenarios](failure-scenarios.md): fleet failures and operations under load
 - [ci-time](ci-time.md): real-time tests in parallel
+- [chance-failures](chance-failures.md): finding the tests that fail by chance
 - [audit](audit.md): showing that each audit check can fail
 - [store-simulation](store-simulation.md): showing that the store's simulation can fail
 - [fleet-simulation](fleet-simulation.md): two regions with CPU costs, the collapse and the return to normal

@@ -9,6 +9,7 @@ from reasoning and fault tests, not from measurements.
 | Authorizing PATCH and DELETE | The relay compares the token's hash with the admitted one | Verifying the token again would break ICE restarts after its expiry |
 | Parsing SDP | On the gateway, which sends the relay only the result | On the relay it competes with playing viewers |
 | A relay that does not answer | The next is asked at once after an error, and in parallel after 150 ms. A late success is deleted. | A short timeout would fail joins that are only slow |
+| A hedge under load | It goes only to a relay with fewer than 32 unanswered offers of this gateway. | Without a limit, 1,333 starts on four shared cores caused 3,417 further offers, and gossip suspected the gateway. Hedging only past a silent relay still gave 2,796 in one of five runs. The limit gave 0 to 26. |
 | When a host replaces another | At its first frame | At the POST, a hedged or failed offer would end a live show |
 | The H.264 profile in a WHEP answer | The most capable one offered | Matching the current SPS fails when the host starts late or reconnects with another profile |
 | A show that is not live | Accept the viewer and wait | WHEP's 409 makes a waiting crowd poll, and then join all at once |

@@ -1,0 +1,27 @@
+# Tests that fail by chance
+
+**Problem.** A commit that had passed `make test` failed it on another machine, in two tests. With over a thousand tests, a rate of 1 in 300 in a few of them is enough.
+
+**Methods.**
+
+| Method | Verdict |
+|---|---|
+| Seed all randomness | Rejected. Goroutines of a `synctest` bubble still run in any order, and a fixed seed would have hidden the first row below. |
+| Repeat the simulations, on one thread and on four | It finds rates from about 3%. One run of `cluster/cascade` takes 3 to 5 CPU-minutes. |
+| Repeat them with skewed randomness | With `go test -overlay`, half of the draws of `math/rand/v2` fell in the lowest or highest sixteenth, and Raft's timeouts at their limits. Only the tests of an even spread in `cluster/isolation` failed for that reason. No failure needed the skew. |
+| Repeat the real-time tests under `chrt --idle` on a busy machine | It shows which of them have a hidden timeout. |
+
+**Causes.**
+
+| Test | Rate | Cause | Change |
+|---|---|---|---|
+| `TestOperatorsEndExceedsTheNextShowOfADeadRegion` | 5 failures in 40 s of repeats | An event was lent to a gateway beyond the partition. | The leader [prefers its own region](registry.md). |
+| `TestStormOfStartsDisturbsNoFailureDetector` | 2 of 4 on four shared cores | Hedges multiplied the gateway's work. | [A limit on hedges](gateway.md) |
+| `TestScenarioRunsAcrossHosts` | Not measured | Only one viewer resumed at another host, if it was given that alternate. | The killed relay is its host's only one. |
+| Simulations that connect publishers at two relays at once | 1 in 256 for each pair | Offers of one virtual microsecond differ only in 8 random bits. | The simulation redraws a repeated time. |
+| Two tests of revocations | 1 failure in 66 runs | They read the clock twice, and compared whole seconds. | The token is dated first. |
+| `TestRepeatedViewerOfferSelectsAnotherRelay` | With any pause of 150 ms | A hedge won. | Virtual time |
+| Ingest's slide tests | With any pause of 3 s | Their input waited for ffmpeg, and then counted as silent. A wrapper that delays ffmpeg reproduced it. | Their silence limit is 30 s. |
+
+**What remains.** Two real offers for one show get one connection ID if their times round to the same microsecond, and one connection then counts as interrupted.
+`TestThumbnailsShareDecodes` failed in 2 of about 20 runs at idle priority, and `TestRelaysWithoutAQuorumCloseTheirGaps` in 2 of 33. A pause of 0.5 s and of 1 s would explain them.
