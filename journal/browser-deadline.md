@@ -39,7 +39,7 @@ The times are those of Chromium's screencast, so they cover the compositor, and 
 
 ### All runs
 
-Each has 120 cues at 400 ms, on 3 cores that other work also used. A range covers both browsers, or the four pairs of a browser and an SDK viewer. Times are in ms.
+Each has 120 cues at 400 ms, on 3 cores that other work also used, but seeds 21 to 24 on 32 idle ones. A range covers both browsers, or the four pairs of a browser and an SDK viewer. Times are in ms.
 
 | Seed | Camera | Links | Camera to screen, p50 | Cue against the SDK, p95 | Browser's frames a second, at the end |
 |---|---|---|---|---|---|
@@ -52,10 +52,14 @@ Each has 120 cues at 400 ms, on 3 cores that other work also used. A range cover
 | 8 | 720p | | 439 to 441 | 75 to 87 | 28 |
 | 9 | 720p | | 430 to 431 | 82 to 85 | 28 |
 | 10 | 720p | | 432 | 75 to 88 | 27 to 28 |
+| 21 | 720p | | 442 | 70 to 90 | 28 |
+| 22 | 720p | | 440 | 66 to 80 | 27 to 28 |
+| 23 | 720p | | 439 | 54 to 71 | 27 to 28 |
+| 24 | 720p | | 425 to 426 | 51 to 79 | 27 to 28 |
 | 7 | 360p | `cell_weak`, `cell_edge` | 572, 638 | 134 to 241 | 21 |
 
 Seeds 3 to 5 miss the goal of 100 ms. They ran one after the other while the machine's load average rose to 79 on 32 cores, and the SDK viewers froze too, so a lack of CPU time
-is the likely cause. The cores' use was recorded only for seeds 8 to 10. In seeds 4 and 7, some cues never appeared on a screen: the run ended first, or the next cue
+is the likely cause. On the idle machine no run missed it. The cores' use was recorded only from seed 8 on. In seeds 4 and 7, some cues never appeared on a screen: the run ended first, or the next cue
 replaced the barcode before it was painted, which the tool cannot tell from a lost cue.
 
 The pixels are about 30 ms later than the page's own `delayMs`. That is the encoder's delay, which the origin cannot see, and the compositor's.
@@ -66,4 +70,10 @@ and from 186 to 200 ms to 191 to 195 ms with one.
 ## A change of the delay
 
 With a camera at 20 frames a second, Chromium took 8 s from 400 to 2,000 ms, when its sound was still 0.8 s early, and then fell by 40 ms a second toward 300. Lowering the relay's request at once put the picture and the cues at 305 ms
-within 2.5 s. But the audio buffer still shrank by only 60 ms a second, so the sound was 0.8 s late, and in a smaller step the browser delayed the picture again. We kept the gradual change. A new session at each large change would avoid both, and is not built.
+within 2.5 s. But the audio buffer still shrank by only 60 ms a second, so the sound was 0.8 s late, and in a smaller step the browser delayed the picture again.
+
+We then also left out as much audio at the relay as the delay fell, hoping that the gap in the timestamps would make Chromium skip. From 1,000 to 700 ms it did. From 2,000 to 400, the picture was on time after 0.5 s, but Chromium
+concealed 1,140 ms of the gap, and its audio buffer still held 930 ms after 10 s. We infer that its A/V sync keeps a minimum from the earlier rise, which a page cannot reset.
+
+So the player now starts a new session when the delay falls by 200 ms or more, with the handover of a drain. From 2,000 to 400 ms, the picture is below 500 ms after DELAYRANGE (8 runs of `TestPlayerSkipsToALowerDelay`), of which up to 2 s spread the crowd's
+handshakes. Those handshakes were not measured under load. A rise stays gradual, because a new session starts without a buffer too.

@@ -111,6 +111,9 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 		// A session that the client does not connect would hold a slot, and count toward the session limit.
 		return signaling.UnsupportedError("deferred answers are not supported: request a pass, or omit deferred")
 	}
+	if creation.Limits, err = parseLimits(query); err != nil {
+		return err
+	}
 	offer, err := signaling.ParseOffer(body, e.protocol)
 	if err != nil {
 		return err

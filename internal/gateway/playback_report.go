@@ -1,10 +1,14 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"net/url"
+	"strconv"
 
+	"github.com/liverelay/liverelay/internal/webrtc/rtpmedia"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
@@ -24,6 +28,22 @@ func (e *endpoint) handleReport(writer http.ResponseWriter, request *http.Reques
 		writer.WriteHeader(http.StatusNoContent)
 	}
 	return err
+}
+
+// parseLimits reads the parameters of an offer.
+func parseLimits(query url.Values) (rtpmedia.RenditionLimits, error) {
+	var values [2]uint64
+	for index, parameter := range []struct {
+		name     string
+		bitCount int
+	}{{"max_bitrate", 32}, {"display_size", 16}} {
+		var err error
+		if values[index], err = strconv.ParseUint(cmp.Or(query.Get(parameter.name), "0"), 10, parameter.bitCount); err != nil {
+			return rtpmedia.RenditionLimits{}, fmt.Errorf("parameter %s is %.40q, expected a whole number below %d",
+				parameter.name, query.Get(parameter.name), uint64(1)<<parameter.bitCount)
+		}
+	}
+	return rtpmedia.RenditionLimits{MaxBitrate: uint32(values[0]), DisplaySize: uint16(values[1])}, nil
 }
 
 // readReport returns a zero report with an error.

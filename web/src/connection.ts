@@ -5,6 +5,7 @@ import type { Gateway } from "./gateways.js";
 import type { ClockReading } from "./relay-clock.js";
 
 const REQUEST_TIMEOUT_MS = 5000;
+const MOVE_DURATION_MS = 10_000;
 /** A draining relay adds this CSRC, "MOVE" in ASCII, to its packets. */
 const MOVE_CSRC = 0x4d4f5645;
 
@@ -59,6 +60,12 @@ export interface Resource {
   token: string;
 }
 
+/** What a player asks of its relay's choice of a rendition. 0 is no limit. */
+export interface RenditionLimits {
+  max_bitrate: number;
+  display_size: number;
+}
+
 /** A player's totals for one session. docs/whip-whep.md describes the fields. */
 export interface PlaybackReport {
   first_frame_ms: number;
@@ -67,12 +74,17 @@ export interface PlaybackReport {
   stall_count: number;
   age_ms?: number;
   delay_ms?: number;
+  limits?: RenditionLimits;
 }
 
 export abstract class Connection {
   readonly peer: RTCPeerConnection;
   /** Set once the network has changed under a connection that cannot follow it. */
   isOnPreviousNetwork = false;
+  /** From this time on, for MOVE_DURATION_MS, the client tries to replace the session while it plays. */
+  moveTime = Infinity;
+  /** The limits that the relay has got, or is about to get. */
+  limits?: RenditionLimits;
   /** The counts at the latest `measureSilence`. */
   decodedFrameCount = 0;
   videoPacketCount = 0;
@@ -121,8 +133,12 @@ export abstract class Connection {
     return this.peer.getReceivers()[0]?.transport?.state === "closed";
   }
 
-  /** True if the relay is draining, and will close the session in a few seconds. */
   get isAskedToMove(): boolean {
+    return this.isRelayDraining || (performance.now() >= this.moveTime && performance.now() < this.moveTime + MOVE_DURATION_MS);
+  }
+
+  /** True if the relay will close the session in a few seconds. */
+  get isRelayDraining(): boolean {
     const sources = this.peer.getReceivers().flatMap((receiver) => receiver.getContributingSources());
     return sources.some(({ source }) => source === MOVE_CSRC);
   }

@@ -31,7 +31,7 @@ export class PassConnection extends Connection {
 
   override async connect(): Promise<void> {
     const { pass, relay, browser, start, ageMs, buildEndpoint, gateway } = this.#join;
-    const credentials = await createCredentials(pass, browser, start, ageMs);
+    const credentials = await createCredentials(pass, browser, start, ageMs, this.limits);
     this.resource = { url: new URL(`${buildEndpoint(gateway)}/${relay.id}-${credentials.sessionKey}`), token: credentials.password };
     const sdp = formatOffer(pass, browser, credentials, relay.addresses);
     await this.peer.setRemoteDescription({ type: "offer", sdp });

@@ -1,12 +1,13 @@
 /** Writes the offer of a relay for a join with a pass. internal/webrtc/signaling/pass_join.go is the other side. */
 
 import { requireCodecs, requireWebRtc } from "./compatibility.js";
+import type { RenditionLimits } from "./connection.js";
 import type { Pass } from "./pass-store.js";
 
 const UFRAG_VERSION = 1;
 const NONCE_SIZE = 12;
-/** Starts a nonce whose next 4 bytes are the player's age. */
-const AGE_PREFIX = "age1";
+/** A flag in the start mode: the nonce begins with the player's age and limits. */
+const HAS_FIELDS = 0x80;
 /** A certificate lasts 30 days, and RTCPeerConnection refuses an expired one. */
 const MIN_CERTIFICATE_LIFETIME_MS = 60_000;
 /** The most capable decoder comes first: High decodes Main and Constrained Baseline too. */
@@ -72,14 +73,15 @@ export async function createCredentials(
   pass: Pass,
   browser: BrowserProfile,
   start: StartMode,
-  ageMs?: number,
+  ageMs = 0,
+  limits?: RenditionLimits,
 ): Promise<PassCredentials> {
   const nonce = crypto.getRandomValues(new Uint8Array(NONCE_SIZE));
-  if (ageMs !== undefined) {
-    nonce.set(encodeText(AGE_PREFIX));
-    new DataView(nonce.buffer).setUint32(AGE_PREFIX.length, ageMs);
-  }
-  const header = [UFRAG_VERSION, start, ...nonce, ...pass.sealed, ...browser.certificateDigest];
+  const fields = new DataView(nonce.buffer);
+  fields.setUint32(0, ageMs);
+  fields.setUint16(4, (limits?.max_bitrate ?? 0) / 1000);
+  fields.setUint16(6, limits?.display_size ?? 0);
+  const header = [UFRAG_VERSION, start | HAS_FIELDS, ...nonce, ...pass.sealed, ...browser.certificateDigest];
   const ufrag = encodeBase64([...header, ...encodeText(pass.show)]);
   const [tag, digest] = await Promise.all([
     crypto.subtle.sign("HMAC", pass.secret, encodeText(`liverelay ice-pwd ${ufrag}`)),

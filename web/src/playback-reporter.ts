@@ -1,6 +1,6 @@
 /** Measures the first frame and the stalls, and reports them to the relay for its session records and metrics. */
 
-import type { Connection, PlaybackReport } from "./connection.js";
+import type { Connection, PlaybackReport, RenditionLimits } from "./connection.js";
 
 /** Each interval is random in this range, which spreads the reports of a crowd. */
 const MIN_REPORT_INTERVAL_MS = 8000;
@@ -8,6 +8,7 @@ const MAX_REPORT_INTERVAL_MS = 10_000;
 /** A later session states the player's age at once, and repeats that quickly before it counts toward the session limit. */
 const AGE_RETRY_INTERVAL_MS = 1000;
 const AGE_REPORT_TIMEOUT_MS = 5000;
+const LIMITS_INTERVAL_MS = 500;
 const MAX_AGE_MS = 2 ** 32 - 1;
 /** A picture stalls once it has stood for MIN_STALL_MS, and for STALL_FRAME_COUNT of the show's frame intervals. */
 const MIN_STALL_MS = 200;
@@ -19,7 +20,7 @@ const MAX_FRAME_INTERVAL_MS = 1000;
 /** A longer time between samples means that the page was suspended. Timers of a hidden page fire once a second. */
 const MIN_SUSPENSION_MS = 3000;
 
-type Totals = Omit<PlaybackReport, "first_frame_ms" | "age_ms" | "delay_ms">;
+type Totals = Omit<PlaybackReport, "first_frame_ms" | "age_ms" | "delay_ms" | "limits">;
 
 export class PlaybackReporter {
   readonly #totals: Totals = { watch_ms: 0, stall_ms: 0, stall_count: 0 };
@@ -30,6 +31,7 @@ export class PlaybackReporter {
   #hasWaitedForHost = false;
   #connection?: Connection;
   #reportTime = Infinity;
+  #limitsTime = 0;
   /** The `Date.now()` of the attempt that gave the first session. That clock also runs while the device sleeps. */
   #firstJoinTime = 0;
   /** Until this time, the current relay has yet to confirm the player's age. */
@@ -90,6 +92,7 @@ export class PlaybackReporter {
         stall_ms: Math.round(totals.stall_ms - base.stall_ms),
         stall_count: totals.stall_count - base.stall_count,
         age_ms: isReconnection ? this.ageMs : undefined,
+        limits: connection.limits,
         delay_ms: this.#pictureAgeMs === undefined ? undefined : this.getDelayMs(),
       };
       const confirm = () => {
@@ -103,6 +106,17 @@ export class PlaybackReporter {
       };
       return { report, confirm };
     };
+  }
+
+  /** Reports a change at once, but at most every LIMITS_INTERVAL_MS while the element is being resized. */
+  updateLimits(measureLimits: () => RenditionLimits): void {
+    const now = performance.now();
+    if (!this.#connection || now < this.#limitsTime) return;
+    this.#limitsTime = now + LIMITS_INTERVAL_MS;
+    const limits = measureLimits();
+    if (limits === this.#connection.limits) return;
+    this.#connection.limits = limits;
+    this.#reportTime = now;
   }
 
   /** Runs after each poll of the connection's statistics, and at the same rate while there is no connection. */

@@ -12,6 +12,7 @@ import { StartMode, loadBrowserProfile } from "./pass-offer.js";
 import { type PassDocument, PassStore } from "./pass-store.js";
 import { PlaybackReporter } from "./playback-reporter.js";
 import { Presentation } from "./presentation.js";
+import { RenditionLimiter } from "./rendition-limits.js";
 import { type ShowState, ShowStateMonitor, isShowEnd } from "./show-state.js";
 import { SignaledConnection } from "./signaled-connection.js";
 import { VideoOutput, countMedia } from "./video-output.js";
@@ -36,6 +37,8 @@ const HANDOVER_TIMEOUT_MS = 500;
 const CATCH_UP_INTERVAL_MS = 200;
 /** The waits for that and for cues end this long after the join's start. The relay closes the playing session after 5 s. */
 const MAX_HANDOVER_DURATION_MS = 3500;
+/** Spreads the new sessions of a crowd whose presentation delay has fallen. */
+const MAX_MOVE_DELAY_MS = 2000;
 
 export interface PlayerOptions extends ClientOptions {
   /** Give it the attributes `autoplay`, `muted` and `playsinline`. */
@@ -44,6 +47,10 @@ export interface PlayerOptions extends ClientOptions {
   pass?: PassDocument | string;
   /** Keeps a current pass while playing, so that recovery needs no gateway. Default: true. */
   prepareRecovery?: boolean;
+  /** The relay sends the best rendition up to this many bits per second, or else the lowest. Default: 0, which is no limit. */
+  maxBitrate?: number;
+  /** The relay sends at most the smallest rendition that covers the element. Default: true. */
+  followsSize?: boolean;
   /** Receives the time from `start` to the first frame on screen. */
   onFirstFrame?: (elapsedMs: number) => void;
   /** Runs if the browser refuses to play without a tap. Call `video.play()` from the handler of one. */
@@ -62,6 +69,7 @@ export class Player extends Client<PlayerOptions> {
   readonly #passes: PassStore;
   readonly #output: VideoOutput;
   readonly #reporter = new PlaybackReporter(() => this.delayMs);
+  readonly #limiter: RenditionLimiter;
   readonly #showState: ShowStateMonitor;
   readonly #frames: FrameReader;
   readonly #presentation: Presentation;
@@ -71,9 +79,13 @@ export class Player extends Client<PlayerOptions> {
 
   constructor(options: PlayerOptions) {
     super(options, "whep", SILENCE_TIMEOUT_MS);
+    this.#limiter = new RenditionLimiter(options.video, options.followsSize ?? true);
+    this.#limiter.setMaxBitrate(options.maxBitrate ?? 0);
     this.#output = new VideoOutput(options.video, options.onPlaybackBlocked);
     this.#passes = new PassStore(options.show, this.gateways, () => this.#prepareRequest("POST", "passes"));
-    this.#presentation = new Presentation(options.video, this.clock, this.stopSignal, () => this.#cues?.update());
+    this.#presentation = new Presentation(options.video, this.clock, this.stopSignal, () => this.#cues?.update(), () => {
+      if (this.connection) this.connection.moveTime = performance.now() + MAX_MOVE_DELAY_MS * Math.random();
+    });
     if (options.onCue) this.#cues = new CueScheduler(this.#presentation, this.clock, options.onCue);
     this.#frames = new FrameReader(this.stopSignal, (frame) => {
       this.#presentation.handleFrame(frame);
@@ -128,6 +140,11 @@ export class Player extends Client<PlayerOptions> {
     await Promise.all([this.#passes.fetchPass(), loadBrowserProfile()]);
   }
 
+  /** Changes the option `maxBitrate`, from a keyframe within about 2 s. */
+  setMaxBitrate(bitsPerSecond: number): void {
+    this.#limiter.setMaxBitrate(bitsPerSecond);
+  }
+
   override start(): void {
     if (this.state !== "idle") return;
     const startTime = performance.now();
@@ -168,7 +185,8 @@ export class Player extends Client<PlayerOptions> {
     const previous = this.connection;
     const handoverDeadline = performance.now() + MAX_HANDOVER_DURATION_MS;
     this.#reporter.recordJoinAttempt();
-    if (!previous?.isOnPreviousNetwork) this.#passes.recordFailure(this.previousSession.split("-")[0]);
+    const isOwnMove = this.state === "connected" && previous?.isAskedToMove && !previous.isRelayDraining;
+    if (!previous?.isOnPreviousNetwork && !isOwnMove) this.#passes.recordFailure(this.previousSession.split("-")[0]);
     const isPlaying = () => this.state === "connected" && previous === this.connection && previous?.isAskedToMove === true;
     const connection = await this.#joinShow(isPlaying() ? StartMode.NextKeyframe : StartMode.CachedKeyframe, signal);
     for (let deadline = Infinity; isPlaying() && !signal.aborted && performance.now() < deadline; ) {
@@ -202,6 +220,7 @@ export class Player extends Client<PlayerOptions> {
   }
 
   protected override handlePoll(): void {
+    this.#reporter.updateLimits(() => this.#limiter.measureLimits());
     this.#reporter.takeSample(this.state === "connected");
     this.#cues?.update();
   }
@@ -250,7 +269,11 @@ export class Player extends Client<PlayerOptions> {
 
   async #postOffer(signal: AbortSignal): Promise<Connection> {
     throwIfAborted(signal);
-    return this.establish(await this.negotiate(), signal);
+    const limits = this.#limiter.measureLimits();
+    const parameters = Object.entries(limits).filter(([, value]) => value > 0);
+    const connection = await this.negotiate(Object.fromEntries(parameters.map(([name, value]) => [name, String(value)])));
+    connection.limits = limits;
+    return this.establish(connection, signal);
   }
 
   /** Connects with the pass if there is one, and otherwise with a POST. */
@@ -265,6 +288,7 @@ export class Player extends Client<PlayerOptions> {
     const buildEndpoint = (gateway: Gateway) => this.buildShowUrl(gateway, "whep");
     const join = { pass, relay, browser, start, ageMs, buildEndpoint, gateway: pass.gateway ?? this.gateways.preferred };
     const direct = new PassConnection(join, this.#frames.peerConfiguration);
+    direct.limits = this.#limiter.measureLimits();
     this.#preparePeer(direct.peer);
     try {
       return await this.#hedgeWithOffer(direct, signal);

@@ -7,6 +7,8 @@ import type { RelayClock } from "./relay-clock.js";
 
 /** A video timestamp is the frame's capture time in Unix milliseconds times this, modulo 2^32. */
 const TICKS_PER_MS = 90;
+/** A browser lowers its buffers by 40 to 60 ms a second, so a new session reaches a deadline that falls this much sooner. */
+const MIN_LARGE_FALL_MS = 200;
 
 interface PresentedFrame {
   peerIndex: number;
@@ -25,12 +27,13 @@ export class Presentation {
   /** The presentation delay of each connection that has stated one. */
   readonly #delaysMs = new Map<number, number>();
 
-  /** `onFrame` runs for each presented frame, until `signal` aborts. */
+  /** `onFrame` runs for each presented frame, until `signal` aborts. `onLargeFall` runs if the delay falls by MIN_LARGE_FALL_MS. */
   constructor(
     private readonly video: HTMLVideoElement,
     private readonly clock: RelayClock,
     signal: AbortSignal,
     onFrame: () => void,
+    private readonly onLargeFall: () => void,
   ) {
     const handleFrame = (metadata?: VideoFrameCallbackMetadata) => {
       if (signal.aborted) return;
@@ -72,7 +75,9 @@ export class Presentation {
   handleFrame({ peerIndex, kind, messages, delayMs }: FrameMessages): void {
     const statedDelayMs = kind === "audio" ? (messages[0]?.delay_ms ?? 0) : delayMs;
     if (statedDelayMs !== undefined) this.#delaysMs.set(peerIndex, statedDelayMs);
+    const previousMs = this.targetDelayMs;
     this.#updateTarget();
+    if (this.targetDelayMs > 0 && previousMs - this.targetDelayMs >= MIN_LARGE_FALL_MS) this.onLargeFall();
   }
 
   #recordFrame(metadata?: VideoFrameCallbackMetadata): void {

@@ -75,7 +75,7 @@ func (k *Keyring) SealTickets(window TicketWindow) (sealed []byte, secret [32]by
 	buffer = append(buffer, window.Identity.TokenHash[:]...)
 	buffer = append(buffer, window.Identity.SubjectHash[:]...)
 	buffer = append(buffer, window.Identity.TokenIDHash[:]...)
-	buffer = binary.BigEndian.AppendUint64(buffer, uint64(window.Identity.IssuedAt))
+	buffer = binary.BigEndian.AppendUint64(buffer, window.Identity.EncodeIssuedAt())
 	buffer = append(buffer, window.Show...)
 	key := &k.snapshot.Load().ticketKeys[0]
 	key.writeBinding(nonce, buffer[ticketHeaderSize:], window.Identity)
@@ -94,6 +94,7 @@ func (k *Keyring) OpenTickets(sealed []byte) (window TicketWindow, secret [32]by
 			continue
 		}
 		expiresAt, signingKey := key.readBinding(nonce, plaintext)
+		issuedAt, isHidden := DecodeIssuedAt(binary.BigEndian.Uint64(plaintext[104:]))
 		return TicketWindow{
 			Session:         ids.SessionID(plaintext[:16]),
 			FirstEpoch:      ids.Epoch(binary.BigEndian.Uint32(plaintext[16:])),
@@ -105,7 +106,8 @@ func (k *Keyring) OpenTickets(sealed []byte) (window TicketWindow, secret [32]by
 				TokenHash:   [32]byte(plaintext[40:]),
 				SubjectHash: [16]byte(plaintext[72:]),
 				TokenIDHash: [16]byte(plaintext[88:]),
-				IssuedAt:    int64(binary.BigEndian.Uint64(plaintext[104:])),
+				IssuedAt:    issuedAt,
+				IsHidden:    isHidden,
 				ExpiresAt:   expiresAt,
 				SigningKey:  signingKey,
 			},

@@ -39,6 +39,8 @@ type Identity struct {
 	ExpiresAt int64
 	// SigningKey is set only in a session's identity. The credentials of older releases omit it.
 	SigningKey KeyFingerprint
+	// IsHidden is the hidden claim, which keeps a viewer out of its show's count.
+	IsHidden bool
 }
 
 // HashClaim returns the truncated SHA-256 of a claim value, or zero for an empty value.
@@ -87,6 +89,8 @@ type jwtClaims struct {
 	Role Role   `json:"role"`
 	// IP may have any JSON type, because only a request for a pass reads it.
 	IP any `json:"ip,omitempty"`
+	// Hidden may have any JSON type, because tokens may have used the name before. Only true counts.
+	Hidden any `json:"hidden,omitempty"`
 	settingsClaims
 }
 
@@ -99,6 +103,7 @@ func computeIdentity(token string, claims *jwtClaims) Identity {
 		TokenHash:   sha256.Sum256([]byte(token)),
 		SubjectHash: HashClaim(claims.Subject),
 		TokenIDHash: HashClaim(tokenID),
+		IsHidden:    claims.Hidden == true && claims.Role == RoleViewer,
 	}
 	if claims.IssuedAt != nil {
 		identity.IssuedAt = claims.IssuedAt.Unix()

@@ -75,7 +75,7 @@ func (p *Pass) Seal(keyring *auth.Keyring) (sealed []byte, secret control.Key) {
 	buffer = binary.BigEndian.AppendUint32(buffer[:headerSize], uint32(p.Expiry.Unix()))
 	buffer = append(buffer, p.Identity.TokenIDHash[:]...)
 	buffer = append(buffer, p.Identity.SubjectHash[:]...)
-	buffer = binary.BigEndian.AppendUint64(buffer, uint64(p.Identity.IssuedAt))
+	buffer = binary.BigEndian.AppendUint64(buffer, p.Identity.EncodeIssuedAt())
 	buffer = appendNetwork(buffer, p.Address)
 	key := keyring.DerivedKeys(auth.PurposePass)[0]
 	unmasked := binding(buffer[bindingOffset:])
@@ -138,12 +138,14 @@ func openWithAssociatedData(
 		if !isAccepted {
 			return Pass{}, control.Key{}, errSigningKey
 		}
+		issuedAt, isHidden := auth.DecodeIssuedAt(binary.BigEndian.Uint64(plaintext[issuedAtOffset:]))
 		opened := Pass{
 			Show: show, SigningKey: signingKey, remainder: remainder,
 			Identity: auth.Identity{
 				TokenIDHash: [16]byte(plaintext[tokenIDOffset:]),
 				SubjectHash: [16]byte(plaintext[subjectOffset:]),
-				IssuedAt:    int64(binary.BigEndian.Uint64(plaintext[issuedAtOffset:])),
+				IssuedAt:    issuedAt,
+				IsHidden:    isHidden,
 			},
 			IssueTime: parseTime(nonce),
 			Expiry:    parseTime(plaintext),

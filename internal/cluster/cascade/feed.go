@@ -31,8 +31,8 @@ type Feed struct {
 	kind  holderKind
 	// child is set for a holderChild.
 	child *childState
-	// Manager.mutex guards isReleased.
-	isReleased bool
+	// Manager.mutex guards isReleased and isHidden.
+	isReleased, isHidden bool
 }
 
 // Acquire returns the feed of show for one viewer, and pulls the show if necessary. The show need not
@@ -106,7 +106,23 @@ func (f *Feed) Release() {
 	if f.kind == holderViewer {
 		manager.balancer.AddViewers(-1)
 	}
+	if f.isHidden {
+		f.state.hiddenViewerCount--
+	}
 }
+
+// HideViewer keeps the feed's viewer out of the counts that the backend reads. It still counts as load.
+func (f *Feed) HideViewer() {
+	f.state.manager.mutex.Lock()
+	defer f.state.manager.mutex.Unlock()
+	if f.kind == holderViewer && !f.isHidden && !f.isReleased {
+		f.isHidden = true
+		f.state.hiddenViewerCount++
+	}
+}
+
+// countAudience requires Manager.mutex.
+func (f *feedState) countAudience() int { return f.holderCounts[holderViewer] - f.hiddenViewerCount }
 
 // IsCutOff reports whether viewers would do better on another relay: this one is isolated, or gets the frames
 // of a live origin too late or not at all. A dead origin or a late host leaves it false.

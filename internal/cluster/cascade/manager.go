@@ -255,7 +255,7 @@ func (m *Manager) ListViewerCounts() map[string]int {
 	defer m.mutex.Unlock()
 	counts := map[string]int{}
 	for _, feed := range m.feeds {
-		if count := feed.holderCounts[holderViewer]; count > 0 {
+		if count := feed.countAudience(); count > 0 {
 			counts[feed.show] = count
 		}
 	}

@@ -82,7 +82,7 @@ func (f *feedState) getStatus(now time.Time) ShowStatus {
 		Show: f.show, Live: entry.IsLive(now), Generation: entry.Generation,
 		IsOrigin: f.source.HasActiveHost(), HasStandby: f.source.HasStandby(),
 		IsTransit: f.transit, IsCutOff: f.isCutOff.Load() || f.manager.isIsolated.Load(),
-		ViewerCount: f.holderCounts[holderViewer], ChildCount: f.holderCounts[holderChild],
+		ViewerCount: f.countAudience(), ChildCount: f.holderCounts[holderChild],
 	}
 	if entry.Origin != nil {
 		status.OriginName, status.OriginRegion = entry.Origin.Name, entry.Origin.Region

@@ -41,7 +41,7 @@ window.auction = {
     const cells = Array.from({ length: bitCount }, (_, index) =>
       createElement("div", `bottom: 0; height: 12.5%; left: ${(100 * index) / bitCount}%; width: ${100 / bitCount}%`));
     const onCue = ({ data }) => cells.forEach((cell, index) => (cell.style.background = (data >> index) & 1 ? "#fff" : "#000"));
-    this.player = new Player({ gateway: location.origin, video, onCue, ...options });
+    this.player = new Player({ gateway: location.origin, video, onCue, followsSize: false, ...options });
     await this.player.prepare();
     await new Promise((resolve) => {
       video.requestVideoFrameCallback(resolve);

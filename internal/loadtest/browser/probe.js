@@ -32,7 +32,7 @@
       };
       video.requestVideoFrameCallback(recordFrame);
       const onStateChange = (state, error) => states.push(error ? `${state}: ${error.message}` : state);
-      const player = new Player({ gateway: location.origin, video, onStateChange, ...options });
+      const player = new Player({ gateway: location.origin, video, onStateChange, followsSize: false, ...options });
       Object.assign(this, { video, frameTimes, states, player });
     },
 

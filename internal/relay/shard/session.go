@@ -204,7 +204,9 @@ func (s *Session) reportJoin() {
 // AttachFeed makes the session take over feed in place of any earlier one, and be polled at its new frames.
 func (s *Session) AttachFeed(feed *cascade.Feed) {
 	s.releaseFeed()
-	s.feed = feed
+	if s.feed = feed; s.Identity.IsHidden {
+		feed.HideViewer()
+	}
 	s.joinAudience()
 }
 

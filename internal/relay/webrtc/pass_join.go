@@ -109,7 +109,7 @@ func (s *Server) admitPassJoin(
 		s.pendingJoins.removeJoin(join)
 		return nil, pass.ResultReplayed
 	}
-	pending.passJoin = join
+	pending.passJoin, pending.limits = join, join.GetLimits()
 	// The ICE password stands for the token, which the relay never sees (P5).
 	opened.Identity.TokenHash = sha256.Sum256([]byte(local.Password))
 	pending.AssignIdentity(opened.MakeSessionIdentity(opened.Identity))
@@ -140,7 +140,7 @@ func (s *session) finishPassJoin(now time.Time) {
 	s.RecordPriorAge(s.passJoin.GetPriorAge())
 	s.recordConnection()
 	s.mediaStartDeadline = now
-	if s.passJoin.Start == signaling.StartAtNextKeyframe {
+	if s.passJoin.GetStartMode() == signaling.StartAtNextKeyframe {
 		s.mediaStartDeadline = now.Add(maxKeyframeWait)
 	}
 }

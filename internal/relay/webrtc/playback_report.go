@@ -34,6 +34,9 @@ func (s *Server) callWithReport(
 	recordAndCall := func(now time.Time, session *session) (signaling.SessionState, error) {
 		session.RecordPlayback(report)
 		session.recordPlayerAge(time.Duration(request.Report.AgeMillis) * time.Millisecond)
+		if limits := request.Report.Limits; limits != nil {
+			session.setLimits(*limits)
+		}
 		function(now, session)
 		return signaling.SessionState{}, nil
 	}

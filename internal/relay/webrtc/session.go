@@ -44,12 +44,13 @@ type session struct {
 	passJoin           *signaling.PassJoin
 	mediaStartDeadline time.Time
 
-	sender       *rtpmedia.Sender   // Only for WHEP.
-	receiver     *rtpmedia.Receiver // Only for WHIP.
-	host         *ingest.Host       // Only for WHIP.
-	hostWarnings *hostWarningState  // Only for WHIP.
-	hostID       int64              // Only for WHIP.
-	hostKey      hostKey            // Only for WHIP.
+	limits       rtpmedia.RenditionLimits // Only for WHEP.
+	sender       *rtpmedia.Sender         // Only for WHEP.
+	receiver     *rtpmedia.Receiver       // Only for WHIP.
+	host         *ingest.Host             // Only for WHIP.
+	hostWarnings *hostWarningState        // Only for WHIP.
+	hostID       int64                    // Only for WHIP.
+	hostKey      hostKey                  // Only for WHIP.
 
 	nextReportTime time.Time
 	reportedTotals metric.ReportedTotals
@@ -96,7 +97,7 @@ func (s *Server) openSession(
 		config.KeepDTLS = true
 		config.Endpoint = opened.startReceiving(now, request)
 	} else {
-		opened.AwaitsHandshake = true
+		opened.AwaitsHandshake, opened.limits = true, request.Limits
 		opened.Open(s.group.Cascade.Acquire(request.Show))
 		config.ChecksConsent = true
 		config.Endpoint = opened.startSending(now, request.Parameters)
@@ -128,7 +129,14 @@ func (s *session) startReceiving(now time.Time, request *signaling.CreateSession
 func (s *session) startSending(now time.Time, parameters rtpmedia.Parameters) *rtpmedia.Sender {
 	s.sender = rtpmedia.NewSender(now, parameters, s.Feed().Stream)
 	s.sender.SetReportStartTime(s.server.group.Cascade.GetRegionTime())
+	s.sender.SetRenditionLimits(s.limits)
 	return s.sender
+}
+
+func (s *session) setLimits(limits rtpmedia.RenditionLimits) {
+	if s.limits = limits; s.sender != nil {
+		s.sender.SetRenditionLimits(limits)
+	}
 }
 
 // generateSessionCredentials returns new ICE credentials whose ufrag starts with key.

@@ -48,6 +48,9 @@ func (s *Sender) MeasureLoad(wallTime time.Time) (congestion.ViewerLoad, bool) {
 		IsCongested:   s.congestion.path.IsCongested(now),
 		IsSuspended:   s.cursor.limits.SuspendsTrack(s.stream, last.Track),
 	}
+	if maxBitrate := s.cursor.limiter.computeMaxBitrate(now, s.stream); maxBitrate > 0 {
+		load.MaxBitrate = min(load.MaxBitrate, maxBitrate)
+	}
 	next, latest := s.stream.GetFrame(last.Track, last.Position+1), s.stream.GetLatest(last.Track)
 	if next != nil && latest != nil {
 		lag := getCaptureInterval(next, latest)

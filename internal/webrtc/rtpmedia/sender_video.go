@@ -1,6 +1,7 @@
 package rtpmedia
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"sync"
@@ -131,7 +132,7 @@ func (s *Sender) needsProbe(now time.Duration) bool {
 	if !c.hasFeedback || s.repairs.history.Len() < probePacketCount || c.streamRate <= congestion.UpgradeShare*c.getCapacity() || s.cursor.isWaitingForKeyframe {
 		return false
 	}
-	largest, ok := congestion.PickRendition(s.stream, math.MaxInt)
+	largest, ok := congestion.PickRendition(s.stream, cmp.Or(s.cursor.limiter.computeMaxBitrate(now, s.stream), math.MaxInt))
 	return ok && largest != s.cursor.last.Track && !c.path.IsCongested(now) && !s.cursor.limits.UsesLargeBatches
 }
 

@@ -47,6 +47,7 @@ type videoCursor struct {
 	keptLag time.Duration
 	policy  congestion.RenditionPolicy
 	limits  congestion.ServiceLimits
+	limiter renditionLimiter
 	// startTime is when the last packet of the first keyframe was sent.
 	startTime time.Duration
 }
@@ -89,7 +90,8 @@ func (c *videoCursor) requestEvictedKeyframes() {
 
 // pickTarget returns the rendition that the viewer should get.
 func (c *videoCursor) pickTarget(now time.Duration, capacity int) (track media.Track, ok bool) {
-	viewer := congestion.Viewer{AvailableBitrate: capacity, MaxBitrate: c.limits.MaxBitrate, Path: c.path}
+	maxBitrate := c.limits.CapBitrate(c.limiter.computeMaxBitrate(now, c.stream))
+	viewer := congestion.Viewer{AvailableBitrate: capacity, MaxBitrate: maxBitrate, Path: c.path}
 	if c.last != nil && c.last.Generation == c.stream.GetGeneration() {
 		viewer.Track = c.last.Track
 		next, latest := c.stream.GetFrame(c.last.Track, c.last.Position+1), c.stream.GetLatest(c.last.Track)

@@ -35,6 +35,9 @@ const (
 	StartAtCachedKeyframe StartMode = iota
 	// StartAtNextKeyframe is for a viewer whose previous session still plays.
 	StartAtNextKeyframe
+	// startHasFields is a flag. With it, the nonce has the age in milliseconds (4 bytes), the highest bitrate in kbit/s (2)
+	// and the display size (2), and only then random bytes. A ufrag has no room for a longer header.
+	startHasFields StartMode = 0x80
 )
 
 // PassJoinHeader is the part of a PassJoin that has a fixed size, in wire order.
@@ -46,13 +49,23 @@ type PassJoinHeader struct {
 	CertificateDigest [sha256.Size]byte
 }
 
-// GetPriorAge returns the time since the player's first session began, or 0. It is part of the nonce, because earlier
-// relays refuse any other format.
+// GetStartMode returns Start without its flag.
+func (h *PassJoinHeader) GetStartMode() StartMode { return h.Start &^ startHasFields }
+
+// GetPriorAge returns the time since the player's first session began, or 0. A player of 0.3 states it after "age1".
 func (h *PassJoinHeader) GetPriorAge() time.Duration {
-	if age, hasAge := bytes.CutPrefix(h.Nonce[:], []byte("age1")); hasAge {
+	if age, hasAge := bytes.CutPrefix(h.Nonce[:], []byte("age1")); hasAge || h.Start&startHasFields != 0 {
 		return time.Duration(binary.BigEndian.Uint32(age)) * time.Millisecond
 	}
 	return 0
+}
+
+// GetLimits returns those with which the session starts.
+func (h *PassJoinHeader) GetLimits() (limits rtpmedia.RenditionLimits) {
+	if h.Start&startHasFields != 0 {
+		limits.MaxBitrate, limits.DisplaySize = 1000*uint32(binary.BigEndian.Uint16(h.Nonce[4:])), binary.BigEndian.Uint16(h.Nonce[6:])
+	}
+	return limits
 }
 
 // PassJoin is the content of the ufrag of a join with a pass.
@@ -77,7 +90,7 @@ func ParsePassJoin(ufrag string) *PassJoin {
 	var join PassJoin
 	headerSize, err := binary.Decode(data[1:], binary.BigEndian, &join.PassJoinHeader)
 	join.Show = string(data[1+headerSize:])
-	if err != nil || join.Start > StartAtNextKeyframe || ids.ValidateShowName(join.Show) != nil {
+	if err != nil || join.GetStartMode() > StartAtNextKeyframe || ids.ValidateShowName(join.Show) != nil {
 		return nil
 	}
 	return &join

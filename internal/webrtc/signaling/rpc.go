@@ -6,6 +6,7 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/shows"
 	"github.com/liverelay/liverelay/internal/webrtc/peer"
+	"github.com/liverelay/liverelay/internal/webrtc/rtpmedia"
 )
 
 // The paths of a relay's handlers for gateways. A handler's error status is passed on to the client.
@@ -38,6 +39,8 @@ type CreateSessionRequest struct {
 	HostID int64 `json:",omitempty"`
 	// IsExclusive makes a relay refuse a regular host while it has the show's standby, and the reverse.
 	IsExclusive bool `json:",omitempty"`
+	// Limits are a viewer's.
+	Limits rtpmedia.RenditionLimits `json:",omitzero"`
 	Negotiation
 }
 
@@ -82,6 +85,8 @@ type PlaybackReport struct {
 	DelayMillis uint32 `json:"delay_ms,omitempty"`
 	// AgeMillis is the time since the player's first session began, or 0 in that session.
 	AgeMillis uint32 `json:"age_ms,omitempty"`
+	// Limits, unless it is nil, replaces those of the session.
+	Limits *rtpmedia.RenditionLimits `json:"limits,omitempty"`
 }
 
 // ReportRequest is the request of ReportPlaybackPath and of DeleteSessionPath, whose responses are empty.

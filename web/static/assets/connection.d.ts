@@ -19,6 +19,11 @@ export interface Resource {
     url: URL;
     token: string;
 }
+/** What a player asks of its relay's choice of a rendition. 0 is no limit. */
+export interface RenditionLimits {
+    max_bitrate: number;
+    display_size: number;
+}
 /** A player's totals for one session. docs/whip-whep.md describes the fields. */
 export interface PlaybackReport {
     first_frame_ms: number;
@@ -27,12 +32,17 @@ export interface PlaybackReport {
     stall_count: number;
     age_ms?: number;
     delay_ms?: number;
+    limits?: RenditionLimits;
 }
 export declare abstract class Connection {
     #private;
     readonly peer: RTCPeerConnection;
     /** Set once the network has changed under a connection that cannot follow it. */
     isOnPreviousNetwork: boolean;
+    /** From this time on, for MOVE_DURATION_MS, the client tries to replace the session while it plays. */
+    moveTime: number;
+    /** The limits that the relay has got, or is about to get. */
+    limits?: RenditionLimits;
     /** The counts at the latest `measureSilence`. */
     decodedFrameCount: number;
     videoPacketCount: number;
@@ -66,8 +76,9 @@ export declare abstract class Connection {
     get isWaitingForIce(): boolean;
     /** True after the relay's DTLS close_notify. */
     get isClosedByRelay(): boolean;
-    /** True if the relay is draining, and will close the session in a few seconds. */
     get isAskedToMove(): boolean;
+    /** True if the relay will close the session in a few seconds. */
+    get isRelayDraining(): boolean;
     /** Returns the time since a call last saw new input, or feedback to a publisher's media, in milliseconds. */
     measureSilence(): Promise<number>;
     /** Returns how long the relay has acknowledged nothing that it was sent, less any time that a repair may take. */

@@ -13,6 +13,7 @@ var __classPrivateFieldSet = (this && this.__classPrivateFieldSet) || function (
 var _Connection_isClosed, _Connection_receivedBytes, _Connection_lastInputTime;
 import { UnsupportedBrowserError, fetchWithTimeout, requireWebRtc } from "./compatibility.js";
 const REQUEST_TIMEOUT_MS = 5000;
+const MOVE_DURATION_MS = 10000;
 /** A draining relay adds this CSRC, "MOVE" in ASCII, to its packets. */
 const MOVE_CSRC = 0x4d4f5645;
 /** An HTTP response whose status is not 2xx. */
@@ -55,6 +56,8 @@ export class Connection {
     constructor(configuration) {
         /** Set once the network has changed under a connection that cannot follow it. */
         this.isOnPreviousNetwork = false;
+        /** From this time on, for MOVE_DURATION_MS, the client tries to replace the session while it plays. */
+        this.moveTime = Infinity;
         /** The counts at the latest `measureSilence`. */
         this.decodedFrameCount = 0;
         this.videoPacketCount = 0;
@@ -83,8 +86,11 @@ export class Connection {
         var _a, _b;
         return ((_b = (_a = this.peer.getReceivers()[0]) === null || _a === void 0 ? void 0 : _a.transport) === null || _b === void 0 ? void 0 : _b.state) === "closed";
     }
-    /** True if the relay is draining, and will close the session in a few seconds. */
     get isAskedToMove() {
+        return this.isRelayDraining || (performance.now() >= this.moveTime && performance.now() < this.moveTime + MOVE_DURATION_MS);
+    }
+    /** True if the relay will close the session in a few seconds. */
+    get isRelayDraining() {
         const sources = this.peer.getReceivers().flatMap((receiver) => receiver.getContributingSources());
         return sources.some(({ source }) => source === MOVE_CSRC);
     }

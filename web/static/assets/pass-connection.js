@@ -24,7 +24,7 @@ export class PassConnection extends Connection {
     }
     async connect() {
         const { pass, relay, browser, start, ageMs, buildEndpoint, gateway } = __classPrivateFieldGet(this, _PassConnection_join, "f");
-        const credentials = await createCredentials(pass, browser, start, ageMs);
+        const credentials = await createCredentials(pass, browser, start, ageMs, this.limits);
         this.resource = { url: new URL(`${buildEndpoint(gateway)}/${relay.id}-${credentials.sessionKey}`), token: credentials.password };
         const sdp = formatOffer(pass, browser, credentials, relay.addresses);
         await this.peer.setRemoteDescription({ type: "offer", sdp });

@@ -2,8 +2,8 @@
 import { requireCodecs, requireWebRtc } from "./compatibility.js";
 const UFRAG_VERSION = 1;
 const NONCE_SIZE = 12;
-/** Starts a nonce whose next 4 bytes are the player's age. */
-const AGE_PREFIX = "age1";
+/** A flag in the start mode: the nonce begins with the player's age and limits. */
+const HAS_FIELDS = 0x80;
 /** A certificate lasts 30 days, and RTCPeerConnection refuses an expired one. */
 const MIN_CERTIFICATE_LIFETIME_MS = 60000;
 /** The most capable decoder comes first: High decodes Main and Constrained Baseline too. */
@@ -45,13 +45,14 @@ function encodeBase64(bytes) {
     return btoa(String.fromCharCode(...bytes)).replace(/=+$/, "");
 }
 /** Returns the relay's ICE credentials for one new session. */
-export async function createCredentials(pass, browser, start, ageMs) {
+export async function createCredentials(pass, browser, start, ageMs = 0, limits) {
+    var _a, _b;
     const nonce = crypto.getRandomValues(new Uint8Array(NONCE_SIZE));
-    if (ageMs !== undefined) {
-        nonce.set(encodeText(AGE_PREFIX));
-        new DataView(nonce.buffer).setUint32(AGE_PREFIX.length, ageMs);
-    }
-    const header = [UFRAG_VERSION, start, ...nonce, ...pass.sealed, ...browser.certificateDigest];
+    const fields = new DataView(nonce.buffer);
+    fields.setUint32(0, ageMs);
+    fields.setUint16(4, ((_a = limits === null || limits === void 0 ? void 0 : limits.max_bitrate) !== null && _a !== void 0 ? _a : 0) / 1000);
+    fields.setUint16(6, (_b = limits === null || limits === void 0 ? void 0 : limits.display_size) !== null && _b !== void 0 ? _b : 0);
+    const header = [UFRAG_VERSION, start | HAS_FIELDS, ...nonce, ...pass.sealed, ...browser.certificateDigest];
     const ufrag = encodeBase64([...header, ...encodeText(pass.show)]);
     const [tag, digest] = await Promise.all([
         crypto.subtle.sign("HMAC", pass.secret, encodeText(`liverelay ice-pwd ${ufrag}`)),

@@ -1,5 +1,5 @@
 /** Measures the first frame and the stalls, and reports them to the relay for its session records and metrics. */
-import type { Connection } from "./connection.js";
+import type { Connection, RenditionLimits } from "./connection.js";
 export declare class PlaybackReporter {
     #private;
     private readonly getDelayMs;
@@ -14,6 +14,8 @@ export declare class PlaybackReporter {
     recordJoinAttempt(): void;
     /** Sends all further reports to the relay of `connection`. */
     attachConnection(connection: Connection): void;
+    /** Reports a change at once, but at most every LIMITS_INTERVAL_MS while the element is being resized. */
+    updateLimits(measureLimits: () => RenditionLimits): void;
     /** Runs after each poll of the connection's statistics, and at the same rate while there is no connection. */
     takeSample(isConnected: boolean): void;
 }

@@ -10,13 +10,14 @@ var __classPrivateFieldSet = (this && this.__classPrivateFieldSet) || function (
     if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot write private member to an object whose class did not declare it");
     return (kind === "a" ? f.call(receiver, value) : f ? f.value = value : state.set(receiver, value)), value;
 };
-var _PlaybackReporter_instances, _PlaybackReporter_totals, _PlaybackReporter_confirmedTotals, _PlaybackReporter_firstFrameMs, _PlaybackReporter_hasWaitedForHost, _PlaybackReporter_connection, _PlaybackReporter_reportTime, _PlaybackReporter_firstJoinTime, _PlaybackReporter_ageDeadline, _PlaybackReporter_decodedFrameCount, _PlaybackReporter_sampleTime, _PlaybackReporter_videoPacketCount, _PlaybackReporter_pictureAgeMs, _PlaybackReporter_unattributedMs, _PlaybackReporter_isStalled, _PlaybackReporter_recentGapsMs, _PlaybackReporter_advanceTime, _PlaybackReporter_computeStallThresholdMs, _PlaybackReporter_scheduleReport;
+var _PlaybackReporter_instances, _PlaybackReporter_totals, _PlaybackReporter_confirmedTotals, _PlaybackReporter_firstFrameMs, _PlaybackReporter_hasWaitedForHost, _PlaybackReporter_connection, _PlaybackReporter_reportTime, _PlaybackReporter_limitsTime, _PlaybackReporter_firstJoinTime, _PlaybackReporter_ageDeadline, _PlaybackReporter_decodedFrameCount, _PlaybackReporter_sampleTime, _PlaybackReporter_videoPacketCount, _PlaybackReporter_pictureAgeMs, _PlaybackReporter_unattributedMs, _PlaybackReporter_isStalled, _PlaybackReporter_recentGapsMs, _PlaybackReporter_advanceTime, _PlaybackReporter_computeStallThresholdMs, _PlaybackReporter_scheduleReport;
 /** Each interval is random in this range, which spreads the reports of a crowd. */
 const MIN_REPORT_INTERVAL_MS = 8000;
 const MAX_REPORT_INTERVAL_MS = 10000;
 /** A later session states the player's age at once, and repeats that quickly before it counts toward the session limit. */
 const AGE_RETRY_INTERVAL_MS = 1000;
 const AGE_REPORT_TIMEOUT_MS = 5000;
+const LIMITS_INTERVAL_MS = 500;
 const MAX_AGE_MS = 2 ** 32 - 1;
 /** A picture stalls once it has stood for MIN_STALL_MS, and for STALL_FRAME_COUNT of the show's frame intervals. */
 const MIN_STALL_MS = 200;
@@ -39,6 +40,7 @@ export class PlaybackReporter {
         _PlaybackReporter_hasWaitedForHost.set(this, false);
         _PlaybackReporter_connection.set(this, void 0);
         _PlaybackReporter_reportTime.set(this, Infinity);
+        _PlaybackReporter_limitsTime.set(this, 0);
         /** The `Date.now()` of the attempt that gave the first session. That clock also runs while the device sleeps. */
         _PlaybackReporter_firstJoinTime.set(this, 0);
         /** Until this time, the current relay has yet to confirm the player's age. */
@@ -95,6 +97,7 @@ export class PlaybackReporter {
                 stall_ms: Math.round(totals.stall_ms - base.stall_ms),
                 stall_count: totals.stall_count - base.stall_count,
                 age_ms: isReconnection ? this.ageMs : undefined,
+                limits: connection.limits,
                 delay_ms: __classPrivateFieldGet(this, _PlaybackReporter_pictureAgeMs, "f") === undefined ? undefined : this.getDelayMs(),
             };
             const confirm = () => {
@@ -110,6 +113,18 @@ export class PlaybackReporter {
             };
             return { report, confirm };
         };
+    }
+    /** Reports a change at once, but at most every LIMITS_INTERVAL_MS while the element is being resized. */
+    updateLimits(measureLimits) {
+        const now = performance.now();
+        if (!__classPrivateFieldGet(this, _PlaybackReporter_connection, "f") || now < __classPrivateFieldGet(this, _PlaybackReporter_limitsTime, "f"))
+            return;
+        __classPrivateFieldSet(this, _PlaybackReporter_limitsTime, now + LIMITS_INTERVAL_MS, "f");
+        const limits = measureLimits();
+        if (limits === __classPrivateFieldGet(this, _PlaybackReporter_connection, "f").limits)
+            return;
+        __classPrivateFieldGet(this, _PlaybackReporter_connection, "f").limits = limits;
+        __classPrivateFieldSet(this, _PlaybackReporter_reportTime, now, "f");
     }
     /** Runs after each poll of the connection's statistics, and at the same rate while there is no connection. */
     takeSample(isConnected) {
@@ -141,7 +156,7 @@ export class PlaybackReporter {
         void ((_c = __classPrivateFieldGet(this, _PlaybackReporter_connection, "f")) === null || _c === void 0 ? void 0 : _c.sendReport());
     }
 }
-_PlaybackReporter_totals = new WeakMap(), _PlaybackReporter_confirmedTotals = new WeakMap(), _PlaybackReporter_firstFrameMs = new WeakMap(), _PlaybackReporter_hasWaitedForHost = new WeakMap(), _PlaybackReporter_connection = new WeakMap(), _PlaybackReporter_reportTime = new WeakMap(), _PlaybackReporter_firstJoinTime = new WeakMap(), _PlaybackReporter_ageDeadline = new WeakMap(), _PlaybackReporter_decodedFrameCount = new WeakMap(), _PlaybackReporter_sampleTime = new WeakMap(), _PlaybackReporter_videoPacketCount = new WeakMap(), _PlaybackReporter_pictureAgeMs = new WeakMap(), _PlaybackReporter_unattributedMs = new WeakMap(), _PlaybackReporter_isStalled = new WeakMap(), _PlaybackReporter_recentGapsMs = new WeakMap(), _PlaybackReporter_instances = new WeakSet(), _PlaybackReporter_advanceTime = function _PlaybackReporter_advanceTime(elapsedMs, hasNewPicture) {
+_PlaybackReporter_totals = new WeakMap(), _PlaybackReporter_confirmedTotals = new WeakMap(), _PlaybackReporter_firstFrameMs = new WeakMap(), _PlaybackReporter_hasWaitedForHost = new WeakMap(), _PlaybackReporter_connection = new WeakMap(), _PlaybackReporter_reportTime = new WeakMap(), _PlaybackReporter_limitsTime = new WeakMap(), _PlaybackReporter_firstJoinTime = new WeakMap(), _PlaybackReporter_ageDeadline = new WeakMap(), _PlaybackReporter_decodedFrameCount = new WeakMap(), _PlaybackReporter_sampleTime = new WeakMap(), _PlaybackReporter_videoPacketCount = new WeakMap(), _PlaybackReporter_pictureAgeMs = new WeakMap(), _PlaybackReporter_unattributedMs = new WeakMap(), _PlaybackReporter_isStalled = new WeakMap(), _PlaybackReporter_recentGapsMs = new WeakMap(), _PlaybackReporter_instances = new WeakSet(), _PlaybackReporter_advanceTime = function _PlaybackReporter_advanceTime(elapsedMs, hasNewPicture) {
     if (__classPrivateFieldGet(this, _PlaybackReporter_pictureAgeMs, "f") === undefined)
         return;
     __classPrivateFieldSet(this, _PlaybackReporter_pictureAgeMs, __classPrivateFieldGet(this, _PlaybackReporter_pictureAgeMs, "f") + elapsedMs, "f");

@@ -18,6 +18,10 @@ export interface PlayerOptions extends ClientOptions {
     pass?: PassDocument | string;
     /** Keeps a current pass while playing, so that recovery needs no gateway. Default: true. */
     prepareRecovery?: boolean;
+    /** The relay sends the best rendition up to this many bits per second, or else the lowest. Default: 0, which is no limit. */
+    maxBitrate?: number;
+    /** The relay sends at most the smallest rendition that covers the element. Default: true. */
+    followsSize?: boolean;
     /** Receives the time from `start` to the first frame on screen. */
     onFirstFrame?: (elapsedMs: number) => void;
     /** Runs if the browser refuses to play without a tap. Call `video.play()` from the handler of one. */
@@ -47,6 +51,8 @@ export declare class Player extends Client<PlayerOptions> {
      * It uses no capacity at any relay.
      */
     prepare(): Promise<void>;
+    /** Changes the option `maxBitrate`, from a keyframe within about 2 s. */
+    setMaxBitrate(bitsPerSecond: number): void;
     start(): void;
     stop(error?: Error): void;
     protected createConnection(): SignaledConnection;

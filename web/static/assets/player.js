@@ -10,7 +10,7 @@ var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (
     if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot read private member from an object whose class did not declare it");
     return kind === "m" ? f : kind === "a" ? f.call(receiver) : f ? f.value : state.get(receiver);
 };
-var _Player_instances, _Player_passes, _Player_output, _Player_reporter, _Player_showState, _Player_frames, _Player_presentation, _Player_cues, _Player_initialization, _Player_waitForHandoverFrame, _Player_preparePeer, _Player_prepareRequest, _Player_fetchShowState, _Player_postOffer, _Player_joinShow, _Player_hedgeWithOffer;
+var _Player_instances, _Player_passes, _Player_output, _Player_reporter, _Player_limiter, _Player_showState, _Player_frames, _Player_presentation, _Player_cues, _Player_initialization, _Player_waitForHandoverFrame, _Player_preparePeer, _Player_prepareRequest, _Player_fetchShowState, _Player_postOffer, _Player_joinShow, _Player_hedgeWithOffer;
 import { Client, POLL_INTERVAL_MS } from "./client.js";
 import { addListener, callApp, requestFrameCallback, throwIfAborted } from "./compatibility.js";
 import { StatusError, isFinalError, sendRequest, sleep } from "./connection.js";
@@ -21,6 +21,7 @@ import { StartMode, loadBrowserProfile } from "./pass-offer.js";
 import { PassStore } from "./pass-store.js";
 import { PlaybackReporter } from "./playback-reporter.js";
 import { Presentation } from "./presentation.js";
+import { RenditionLimiter } from "./rendition-limits.js";
 import { ShowStateMonitor, isShowEnd } from "./show-state.js";
 import { SignaledConnection } from "./signaled-connection.js";
 import { VideoOutput, countMedia } from "./video-output.js";
@@ -39,22 +40,31 @@ const HANDOVER_TIMEOUT_MS = 500;
 const CATCH_UP_INTERVAL_MS = 200;
 /** The waits for that and for cues end this long after the join's start. The relay closes the playing session after 5 s. */
 const MAX_HANDOVER_DURATION_MS = 3500;
+/** Spreads the new sessions of a crowd whose presentation delay has fallen. */
+const MAX_MOVE_DELAY_MS = 2000;
 export class Player extends Client {
     constructor(options) {
+        var _a, _b;
         super(options, "whep", SILENCE_TIMEOUT_MS);
         _Player_instances.add(this);
         _Player_passes.set(this, void 0);
         _Player_output.set(this, void 0);
         _Player_reporter.set(this, new PlaybackReporter(() => this.delayMs));
+        _Player_limiter.set(this, void 0);
         _Player_showState.set(this, void 0);
         _Player_frames.set(this, void 0);
         _Player_presentation.set(this, void 0);
         _Player_cues.set(this, void 0);
         /** Resolves once the `pass` option has been read. */
         _Player_initialization.set(this, void 0);
+        __classPrivateFieldSet(this, _Player_limiter, new RenditionLimiter(options.video, (_a = options.followsSize) !== null && _a !== void 0 ? _a : true), "f");
+        __classPrivateFieldGet(this, _Player_limiter, "f").setMaxBitrate((_b = options.maxBitrate) !== null && _b !== void 0 ? _b : 0);
         __classPrivateFieldSet(this, _Player_output, new VideoOutput(options.video, options.onPlaybackBlocked), "f");
         __classPrivateFieldSet(this, _Player_passes, new PassStore(options.show, this.gateways, () => __classPrivateFieldGet(this, _Player_instances, "m", _Player_prepareRequest).call(this, "POST", "passes")), "f");
-        __classPrivateFieldSet(this, _Player_presentation, new Presentation(options.video, this.clock, this.stopSignal, () => { var _a; return (_a = __classPrivateFieldGet(this, _Player_cues, "f")) === null || _a === void 0 ? void 0 : _a.update(); }), "f");
+        __classPrivateFieldSet(this, _Player_presentation, new Presentation(options.video, this.clock, this.stopSignal, () => { var _a; return (_a = __classPrivateFieldGet(this, _Player_cues, "f")) === null || _a === void 0 ? void 0 : _a.update(); }, () => {
+            if (this.connection)
+                this.connection.moveTime = performance.now() + MAX_MOVE_DELAY_MS * Math.random();
+        }), "f");
         if (options.onCue)
             __classPrivateFieldSet(this, _Player_cues, new CueScheduler(__classPrivateFieldGet(this, _Player_presentation, "f"), this.clock, options.onCue), "f");
         __classPrivateFieldSet(this, _Player_frames, new FrameReader(this.stopSignal, (frame) => {
@@ -106,6 +116,10 @@ export class Player extends Client {
     async prepare() {
         await Promise.all([__classPrivateFieldGet(this, _Player_passes, "f").fetchPass(), loadBrowserProfile()]);
     }
+    /** Changes the option `maxBitrate`, from a keyframe within about 2 s. */
+    setMaxBitrate(bitsPerSecond) {
+        __classPrivateFieldGet(this, _Player_limiter, "f").setMaxBitrate(bitsPerSecond);
+    }
     start() {
         if (this.state !== "idle")
             return;
@@ -150,7 +164,8 @@ export class Player extends Client {
         const previous = this.connection;
         const handoverDeadline = performance.now() + MAX_HANDOVER_DURATION_MS;
         __classPrivateFieldGet(this, _Player_reporter, "f").recordJoinAttempt();
-        if (!(previous === null || previous === void 0 ? void 0 : previous.isOnPreviousNetwork))
+        const isOwnMove = this.state === "connected" && (previous === null || previous === void 0 ? void 0 : previous.isAskedToMove) && !previous.isRelayDraining;
+        if (!(previous === null || previous === void 0 ? void 0 : previous.isOnPreviousNetwork) && !isOwnMove)
             __classPrivateFieldGet(this, _Player_passes, "f").recordFailure(this.previousSession.split("-")[0]);
         const isPlaying = () => this.state === "connected" && previous === this.connection && (previous === null || previous === void 0 ? void 0 : previous.isAskedToMove) === true;
         const connection = await __classPrivateFieldGet(this, _Player_instances, "m", _Player_joinShow).call(this, isPlaying() ? StartMode.NextKeyframe : StartMode.CachedKeyframe, signal);
@@ -188,11 +203,12 @@ export class Player extends Client {
     }
     handlePoll() {
         var _a;
+        __classPrivateFieldGet(this, _Player_reporter, "f").updateLimits(() => __classPrivateFieldGet(this, _Player_limiter, "f").measureLimits());
         __classPrivateFieldGet(this, _Player_reporter, "f").takeSample(this.state === "connected");
         (_a = __classPrivateFieldGet(this, _Player_cues, "f")) === null || _a === void 0 ? void 0 : _a.update();
     }
 }
-_Player_passes = new WeakMap(), _Player_output = new WeakMap(), _Player_reporter = new WeakMap(), _Player_showState = new WeakMap(), _Player_frames = new WeakMap(), _Player_presentation = new WeakMap(), _Player_cues = new WeakMap(), _Player_initialization = new WeakMap(), _Player_instances = new WeakSet(), _Player_waitForHandoverFrame = 
+_Player_passes = new WeakMap(), _Player_output = new WeakMap(), _Player_reporter = new WeakMap(), _Player_limiter = new WeakMap(), _Player_showState = new WeakMap(), _Player_frames = new WeakMap(), _Player_presentation = new WeakMap(), _Player_cues = new WeakMap(), _Player_initialization = new WeakMap(), _Player_instances = new WeakSet(), _Player_waitForHandoverFrame = 
 /** Waits until a change from `playing` to `next` repeats no frames and skips no cue's frame, or `canWait` returns false. */
 async function _Player_waitForHandoverFrame(playing, next, canWait) {
     for (let previousLead = -Infinity; canWait(); await sleep(CATCH_UP_INTERVAL_MS)) {
@@ -238,7 +254,11 @@ async function _Player_prepareRequest(method, endpoint) {
     return state;
 }, _Player_postOffer = async function _Player_postOffer(signal) {
     throwIfAborted(signal);
-    return this.establish(await this.negotiate(), signal);
+    const limits = __classPrivateFieldGet(this, _Player_limiter, "f").measureLimits();
+    const parameters = Object.entries(limits).filter(([, value]) => value > 0);
+    const connection = await this.negotiate(Object.fromEntries(parameters.map(([name, value]) => [name, String(value)])));
+    connection.limits = limits;
+    return this.establish(connection, signal);
 }, _Player_joinShow = 
 /** Connects with the pass if there is one, and otherwise with a POST. */
 async function _Player_joinShow(start, signal) {
@@ -254,6 +274,7 @@ async function _Player_joinShow(start, signal) {
     const buildEndpoint = (gateway) => this.buildShowUrl(gateway, "whep");
     const join = { pass, relay, browser, start, ageMs, buildEndpoint, gateway: (_a = pass.gateway) !== null && _a !== void 0 ? _a : this.gateways.preferred };
     const direct = new PassConnection(join, __classPrivateFieldGet(this, _Player_frames, "f").peerConfiguration);
+    direct.limits = __classPrivateFieldGet(this, _Player_limiter, "f").measureLimits();
     __classPrivateFieldGet(this, _Player_instances, "m", _Player_preparePeer).call(this, direct.peer);
     try {
         return await __classPrivateFieldGet(this, _Player_instances, "m", _Player_hedgeWithOffer).call(this, direct, signal);

@@ -11,12 +11,13 @@ export declare class Presentation {
     #private;
     private readonly video;
     private readonly clock;
+    private readonly onLargeFall;
     /** The frame on screen. It stays there until the next connection has a frame. */
     frame?: PresentedFrame;
     /** The show's presentation delay, or 0. */
     targetDelayMs: number;
-    /** `onFrame` runs for each presented frame, until `signal` aborts. */
-    constructor(video: HTMLVideoElement, clock: RelayClock, signal: AbortSignal, onFrame: () => void);
+    /** `onFrame` runs for each presented frame, until `signal` aborts. `onLargeFall` runs if the delay falls by MIN_LARGE_FALL_MS. */
+    constructor(video: HTMLVideoElement, clock: RelayClock, signal: AbortSignal, onFrame: () => void, onLargeFall: () => void);
     /** False while the page cannot learn when a frame is on screen. */
     get reportsFrames(): boolean;
     /** When the frame on screen was captured, in Unix milliseconds. */

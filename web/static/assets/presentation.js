@@ -15,12 +15,15 @@ import { requestFrameCallback } from "./compatibility.js";
 import { DeadlineController } from "./deadline-controller.js";
 /** A video timestamp is the frame's capture time in Unix milliseconds times this, modulo 2^32. */
 const TICKS_PER_MS = 90;
+/** A browser lowers its buffers by 40 to 60 ms a second, so a new session reaches a deadline that falls this much sooner. */
+const MIN_LARGE_FALL_MS = 200;
 export class Presentation {
-    /** `onFrame` runs for each presented frame, until `signal` aborts. */
-    constructor(video, clock, signal, onFrame) {
+    /** `onFrame` runs for each presented frame, until `signal` aborts. `onLargeFall` runs if the delay falls by MIN_LARGE_FALL_MS. */
+    constructor(video, clock, signal, onFrame, onLargeFall) {
         _Presentation_instances.add(this);
         this.video = video;
         this.clock = clock;
+        this.onLargeFall = onLargeFall;
         /** The show's presentation delay, or 0. */
         this.targetDelayMs = 0;
         _Presentation_controller.set(this, void 0);
@@ -68,7 +71,10 @@ export class Presentation {
         const statedDelayMs = kind === "audio" ? ((_b = (_a = messages[0]) === null || _a === void 0 ? void 0 : _a.delay_ms) !== null && _b !== void 0 ? _b : 0) : delayMs;
         if (statedDelayMs !== undefined)
             __classPrivateFieldGet(this, _Presentation_delaysMs, "f").set(peerIndex, statedDelayMs);
+        const previousMs = this.targetDelayMs;
         __classPrivateFieldGet(this, _Presentation_instances, "m", _Presentation_updateTarget).call(this);
+        if (this.targetDelayMs > 0 && previousMs - this.targetDelayMs >= MIN_LARGE_FALL_MS)
+            this.onLargeFall();
     }
 }
 _Presentation_controller = new WeakMap(), _Presentation_peerIndex = new WeakMap(), _Presentation_delaysMs = new WeakMap(), _Presentation_instances = new WeakSet(), _Presentation_recordFrame = function _Presentation_recordFrame(metadata) {

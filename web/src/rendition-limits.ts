@@ -1,0 +1,54 @@
+/** Derives the limits by which a relay chooses a player's rendition. */
+
+import type { RenditionLimits } from "./connection.js";
+
+/** A smaller change of the element's size is not worth a request. */
+const MIN_SIZE_CHANGE = 0.05;
+/** The size of an element that has neither a style nor a picture. */
+const DEFAULT_ELEMENT_SIZE = [300, 150];
+/** A join with a pass has 16 bits for the size, and for the bitrate in kbit/s. */
+const MAX_FIELD_VALUE = 0xffff;
+
+export class RenditionLimiter {
+  #limits: RenditionLimits = { max_bitrate: 0, display_size: 0 };
+  /** The latest size of the element that was not that of its picture. */
+  #styledSize = "";
+  #hasHadPicture = false;
+
+  constructor(
+    private readonly video: HTMLVideoElement,
+    private readonly followsSize: boolean,
+  ) {}
+
+  setMaxBitrate(bitsPerSecond: number): void {
+    if (!(bitsPerSecond >= 0)) throw new RangeError(`maxBitrate is ${bitsPerSecond}, expected at least 0`);
+    const kbps = bitsPerSecond === Infinity ? 0 : Math.min(Math.ceil(bitsPerSecond / 1000), MAX_FIELD_VALUE);
+    if (1000 * kbps !== this.#limits.max_bitrate) this.#limits = { ...this.#limits, max_bitrate: 1000 * kbps };
+  }
+
+  /** Returns the same object until a limit changes. */
+  measureLimits(): RenditionLimits {
+    const size = this.followsSize ? this.#measureDisplaySize() : 0;
+    const previousSize = this.#limits.display_size;
+    if (Math.abs(size - previousSize) > MIN_SIZE_CHANGE * previousSize) this.#limits = { ...this.#limits, display_size: size };
+    return this.#limits;
+  }
+
+  /** Returns the picture's longer side in device pixels, or 0 if the element's size says nothing about it. */
+  #measureDisplaySize(): number {
+    const { video } = this;
+    const { videoWidth, videoHeight, clientWidth, clientHeight } = video;
+    const isElsewhere = document.pictureInPictureElement === video || (video as { webkitDisplayingFullscreen?: boolean }).webkitDisplayingFullscreen;
+    if (isElsewhere) return 0;
+    if (videoWidth === 0 && this.#hasHadPicture) return this.#limits.display_size; // The session changes.
+    this.#hasHadPicture = videoWidth > 0;
+    // An element without a style has the size of its picture, and would keep a small rendition for good.
+    const size = String([clientWidth, clientHeight]);
+    if (size !== String(videoWidth > 0 ? [videoWidth, videoHeight] : DEFAULT_ELEMENT_SIZE)) this.#styledSize = size;
+    if (size !== this.#styledSize) return 0;
+    const { width, height } = video.getBoundingClientRect(); // It includes transforms.
+    const pickScale = getComputedStyle(video).objectFit === "contain" ? Math.min : Math.max;
+    const longerSide = videoWidth > 0 ? pickScale(width / videoWidth, height / videoHeight) * Math.max(videoWidth, videoHeight) : Math.max(width, height);
+    return Math.min(Math.round(longerSide * devicePixelRatio), MAX_FIELD_VALUE);
+  }
+}
