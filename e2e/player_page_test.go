@@ -14,6 +14,7 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/gateway"
 	"github.com/liverelay/liverelay/internal/loadtest/browser"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 // stateOverride replaces the gateway's answer about the show's state with window.showState, if that is set. That
@@ -58,8 +59,8 @@ func TestPlayerReportsNoTimeBeforeOrAfterTheShow(t *testing.T) {
 	requireNoError(t, page.Run("players.early.player.connection.sendReport = async () => {}"))
 	page.startHost(sdkShow, "-t 4 "+fmt.Sprintf(patternInput, 15))
 	page.waitUntilTrue("players.early.hasFrame")
-	if report, err := browser.Evaluate[map[string]int](page.Page, `getReport("early")`); err != nil || report["first_frame_ms"] != 0 {
-		t.Errorf("report = %v, expected no first_frame_ms: %v", report, err)
+	if report, err := browser.Evaluate[signaling.PlaybackReport](page.Page, `getReport("early")`); err != nil || report.FirstFrameMillis != 0 {
+		t.Errorf("report = %+v, expected no first_frame_ms: %v", report, err)
 	}
 
 	// The last report of a playing picture precedes the wait for the host.

@@ -15,6 +15,7 @@ It was not kept. It only halves the gap, and unanswered ICE checks can also mean
 That risk was not measured, nor were muted tracks, a waiting standby, a background tab or other browsers.
 
 **Fix.** A keepalive has at most 28 bytes, and all feedback is larger, so the candidate pair's counts of bytes and packets tell them apart. As in `liverelay publish`, feedback is missing
-only after five separate sends, and TCP gets 3 s more. A host that sends nothing expects nothing. The detection takes 2.3 s.
+only after five separate sends, and TCP gets 3 s more. A host that sends nothing expects nothing. With audio, the detection takes at least 2.3 s. A host with only video stops sending when its congestion window is full, so the five sends take longer:
+it recovered after 3.6 to 3.8 s in three runs with a round trip of 50 ms. At 30% loss each way, one such host kept its session for 30 s.
 
 **Test.** `TestBrowserPublisherDetectsAnUplinkFailure`.

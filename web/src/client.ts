@@ -342,7 +342,9 @@ export abstract class Client<Options extends ClientOptions> {
     const elapsedMs = Math.min(silenceMs, (performance.now() - this.#restartTime) / 2);
     if (elapsedMs >= this.silenceTimeoutMs) return true;
     if (elapsedMs >= PROBE_SILENCE_MS) this.gateways.startProbes();
-    return elapsedMs >= LOST_GATEWAY_SILENCE_MS && this.gateways.isLost(connection.gateway!);
+    if (elapsedMs < LOST_GATEWAY_SILENCE_MS) return false;
+    // An answer to a probe rules out the device's own outage, for which half of the timeout allows.
+    return this.gateways.isLost(connection.gateway!) || (this.gateways.hasProbeAnswer && elapsedMs >= this.silenceTimeoutMs / 2);
   }
 
   async #monitorConnection(): Promise<void> {

@@ -92,6 +92,10 @@ export class GatewayList {
     return this.#sortGateways(this.#failureTimes)[0];
   }
 
+  get hasProbeAnswer(): boolean {
+    return Boolean(this.#getRecentProbes()?.answerTimes.size);
+  }
+
   /** Lets the next request skip the dead gateways at once. */
   startProbes(): void {
     if (this.#gateways.length > 1) this.#probes = this.#getRecentProbes() ?? new ProbeRound(this.#gateways);

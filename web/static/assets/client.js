@@ -334,7 +334,10 @@ async function _Client_deletePrevious(previous) {
         return true;
     if (elapsedMs >= PROBE_SILENCE_MS)
         this.gateways.startProbes();
-    return elapsedMs >= LOST_GATEWAY_SILENCE_MS && this.gateways.isLost(connection.gateway);
+    if (elapsedMs < LOST_GATEWAY_SILENCE_MS)
+        return false;
+    // An answer to a probe rules out the device's own outage, for which half of the timeout allows.
+    return this.gateways.isLost(connection.gateway) || (this.gateways.hasProbeAnswer && elapsedMs >= this.silenceTimeoutMs / 2);
 }, _Client_monitorConnection = async function _Client_monitorConnection() {
     var _a;
     for (; !__classPrivateFieldGet(this, _Client_lifetime, "f").signal.aborted; await sleep(POLL_INTERVAL_MS)) {

@@ -12,6 +12,7 @@ export declare class GatewayList {
     #private;
     constructor(urls: string | string[]);
     get preferred(): Gateway;
+    get hasProbeAnswer(): boolean;
     /** Lets the next request skip the dead gateways at once. */
     startProbes(): void;
     /** Drops what the probes have found, because the fault is over or the network has changed. */

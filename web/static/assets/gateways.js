@@ -86,6 +86,10 @@ export class GatewayList {
     get preferred() {
         return __classPrivateFieldGet(this, _GatewayList_instances, "m", _GatewayList_sortGateways).call(this, __classPrivateFieldGet(this, _GatewayList_failureTimes, "f"))[0];
     }
+    get hasProbeAnswer() {
+        var _a;
+        return Boolean((_a = __classPrivateFieldGet(this, _GatewayList_instances, "m", _GatewayList_getRecentProbes).call(this)) === null || _a === void 0 ? void 0 : _a.answerTimes.size);
+    }
     /** Lets the next request skip the dead gateways at once. */
     startProbes() {
         var _a;
