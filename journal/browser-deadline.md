@@ -75,5 +75,5 @@ within 2.5 s. But the audio buffer still shrank by only 60 ms a second, so the s
 We then also left out as much audio at the relay as the delay fell, hoping that the gap in the timestamps would make Chromium skip. From 1,000 to 700 ms it did. From 2,000 to 400, the picture was on time after 0.5 s, but Chromium
 concealed 1,140 ms of the gap, and its audio buffer still held 930 ms after 10 s. We infer that its A/V sync keeps a minimum from the earlier rise, which a page cannot reset.
 
-So the player now starts a new session when the delay falls by 200 ms or more, with the handover of a drain. From 2,000 to 400 ms, the picture is below 500 ms after DELAYRANGE (8 runs of `TestPlayerSkipsToALowerDelay`), of which up to 2 s spread the crowd's
+So the player now starts a new session when the delay falls by 200 ms or more, with the handover of a drain. From 2,000 to 400 ms, the picture is below 500 ms after 2.0 to 3.3 s (8 runs of `TestPlayerSkipsToALowerDelay`), of which up to 2 s spread the crowd's
 handshakes. Those handshakes were not measured under load. A rise stays gradual, because a new session starts without a buffer too.

@@ -35,16 +35,17 @@ The shipped pages get `regions[].gateways` as a module, which loads beside the o
 
 We did not measure the probes without the shorter timeout.
 
-`go run ./scripts/e2e -v -count 8 -run SurviveTheirRegion` stops a region's processes with SIGSTOP, on loopback and 4 cores of a busy machine. These are the longest times without a frame at a viewer, in ms, over 8 runs.
+`go run ./scripts/e2e -v -count 8 -run SurviveTheirRegion` stops a region's processes with SIGSTOP, on loopback and 4 cores of a busy machine. These are the longest times without a frame at a viewer, in ms, over 8 or 16 runs.
 
 | Client that moves | The region dies | Only its relays die |
 |---|---|---|
 | `liverelay publish` | 608 to 715 | 1,760 to 1,824 |
 | RTMP through ingest | 622 to 672 | 1,761 to 1,825 |
-| Chromium as a host | 783 to 967 | 2,965 to 3,563 |
-| Chromium as a viewer | 1,033 to 1,191 | 1,650 to 1,754 |
+| Chromium as a host | 783 to 1,156 | 1,903 to 2,232 |
+| Chromium as a viewer | 1,033 to 1,529 | 1,650 to 2,078 |
 
-An earlier run, at a load average of 50, gave 1,744 and 3,625 for Chromium as a host, and 1,498 and 2,587 as a viewer.
+When only the relays died, Chromium's host first needed 2,965 to 3,563 ms. It now halves its silence timeout of 2 s once any gateway answers.
+A run before that change, at a load average of 50, gave 1,744 and 3,625 for Chromium as a host, and 1,498 and 2,587 as a viewer.
 
 ## What remains
 
