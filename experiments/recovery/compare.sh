@@ -12,7 +12,7 @@ declare -A variants=(
   [long-wait]="$viewer/move_timing.go s/maxRelayPause = 340/maxRelayPause = 450/"
   [no-speculation]="$viewer/move_timing.go s/targetCount, max(min/0*targetCount, max(min/"
   [no-condition]="$viewer/move_timing.go s/SilentRelay: r.relay.id/SilentRelay: 0/"
-  [one-target]="$viewer/move_timing.go s/targetCount = 2/targetCount = 1/"
+  [one-target]="$viewer/move_timing.go s/targetCount = min(2/targetCount = min(1, 2/"
   [never-decline]="$viewer/resume.go s/if t.isSpeculative .*/if false {/"
   [one-copy]="$viewer/restart.go s/copyCount = paddedCopyCount/copyCount = 1/"
   [eight-copies]="$viewer/restart.go s/copyCount = paddedCopyCount/copyCount = 8/"

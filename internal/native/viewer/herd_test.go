@@ -157,9 +157,11 @@ func TestResumeAtARelayThatHasJustDiedIsReplaced(t *testing.T) {
 		}
 		s.engine.SetRegions(s.config.Regions[:1])
 		s.relays[0].isUnreachable, s.relays[1].isUnreachable = true, true
-		s.dropDatagram = isConditionalResume
-		for s.engine.transactions.find(isAwaitedResume) == nil {
-			s.runUntilResumeAttempt()
+		s.dropDatagram = s.isSpeculativeResume
+		for deadline := s.Now().Add(3 * time.Second); s.engine.transactions.find(isAwaitedResume) == nil; s.runFor(time.Millisecond) {
+			if s.Now().After(deadline) {
+				s.failf("no resume is awaited within 3 s")
+			}
 		}
 		s.findRelay(s.engine.transactions.find(isAwaitedResume).subject.Path.Remote).isUnreachable = true
 		s.runFor(2*time.Second + 3*rtt)

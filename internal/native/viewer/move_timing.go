@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/native/control"
@@ -23,6 +24,8 @@ const (
 	lateAnswerFactor = 2
 	// hedgeStagger separates two redemptions of one ticket. Simultaneous ones can each get one replica, and both fail.
 	hedgeStagger = 20 * time.Millisecond
+	// A dead target costs one round trip, so the few viewers with an RTT of rttPerExtraTarget use a third one.
+	rttPerExtraTarget = 150 * time.Millisecond
 	// provenCopyCount applies where a credit should replace the copies' budget. More would delay the restart.
 	provenCopyCount = 2
 	// lateResumeDelay is how long a relay that answers probes may hold a resume before it gets a hedge.
@@ -44,7 +47,7 @@ func (r *recovery) planMove(now time.Time) {
 	// A buffer that would not outlast the probes' round trip leaves no time to find that the first target is dead too.
 	targetCount := 1
 	if spareTime < rtt+r.answerMargin() {
-		targetCount = 2
+		targetCount = min(2+int(rtt/rttPerExtraTarget), maxPendingResumes)
 	}
 	r.startSpeculativeResumes(now, targetCount, max(min(maxWait, maxQueriedPause-silence-rtt), 0))
 }
@@ -61,7 +64,8 @@ func (r *recovery) startSpeculativeResumes(now time.Time, targetCount int, hold 
 	e.transactions.remove(now, isSpeculativeResume) // Those of an earlier silence.
 	targets := r.listProbeTargets(now)
 	for index, relay := range targets[:min(targetCount, len(targets))] {
-		if relay.id == 0 || relay.id == r.relay.id || index > 0 && relay.id == targets[0].id {
+		isRepeated := slices.ContainsFunc(targets[:index], func(earlier target) bool { return earlier.id == relay.id })
+		if relay.id == 0 || relay.id == r.relay.id || isRepeated {
 			return
 		}
 		t := e.resumer.makeResume(relay)

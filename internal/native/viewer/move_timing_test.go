@@ -57,9 +57,10 @@ func TestCrashIsAnsweredInOneRoundTripAfterAPause(t *testing.T) {
 }
 
 func TestSpeculativeResumeAtADeadRelayDelaysNothing(t *testing.T) {
-	// The hedge replaces one dead target, and the first probe's answer two.
+	// Hedges replace the dead targets. If those are lost, the first probe's answer does.
 	for deadCount, maxDelay := range map[int]time.Duration{1: hedgeStagger, 2: longRTT * 5 / 4} {
 		s := startPlayingAtRTT(t, longRTT)
+		s.dropDatagram = func(d queuedDatagram) bool { return deadCount > 1 && s.isSpeculativeResume(d) }
 		for _, relay := range s.relays[:1+deadCount] {
 			relay.isUnreachable = true
 		}
@@ -67,6 +68,15 @@ func TestSpeculativeResumeAtADeadRelayDelaysNothing(t *testing.T) {
 		s.requirePlaying(1, 1)
 		s.requireFirstPacketBy(control.KindResume, s.requireSpentTickets(1)[0].Time.Add(maxDelay+longRTT+slack))
 	}
+}
+
+func TestLongPathSurvivesTwoDeadTargetsInOneRoundTrip(t *testing.T) {
+	s := startPlayingAtRTT(t, longRTT)
+	for _, relay := range s.relays[:3] {
+		relay.isUnreachable = true
+	}
+	s.runFor(3 * time.Second)
+	s.requireFirstPacketBy(control.KindResume, s.requireSpentTickets(1)[0].Time.Add(2*hedgeStagger+longRTT+slack))
 }
 
 func TestTunnelsSpendNoTicketAndEndWithARestart(t *testing.T) {

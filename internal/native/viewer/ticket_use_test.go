@@ -39,9 +39,9 @@ func (s *simulation) checkTicket(resume Event) {
 	}
 }
 
-func isConditionalResume(d queuedDatagram) bool {
-	var request control.Request
-	return request.Parse(d.data) == nil && request.Condition.IsSet()
+// isSpeculativeResume matches a resume that no answer to a probe has preceded.
+func (s *simulation) isSpeculativeResume(d queuedDatagram) bool {
+	return isRequest(d.data, control.KindResume) && s.engine.recovery != nil && s.engine.recovery.answerTime.IsZero()
 }
 
 func (s *simulation) findAnswer(attempt int) (status control.Status, isAnswered bool) {
