@@ -32,6 +32,7 @@ func main() {
 	}
 	if *printsDamage {
 		printAudioDamage(run)
+		printBystanderDamage(run)
 	}
 	summaries := map[string]*linkSummary{}
 	for _, fault := range run.Faults {
