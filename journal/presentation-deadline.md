@@ -86,6 +86,37 @@ I expected a reserve of 42 ms to cover cell_weak. It showed no gain, and cost 4 
 
 A short deadline does not survive a machine whose processes stall for hundreds of milliseconds, as in the first row.
 
+## The phase of the GOP
+
+The share that noticed the crash depended on the seed, and the pause's share followed it. Both faults fall on whole seconds, so they have one phase in a GOP of 1 s.
+With seed 204, the large show has keyframes 160 and 660 ms before the crash. Its viewers on cell_weak had their answers in time for a usual frame, but their audio ended about 50 ms early.
+
+The cause was the publisher. It sent each layer at 20 Mbit/s, so 92 kB of keyframes waited in the queue of an 8 Mbit/s uplink, and the audio behind them.
+Now all layers share one pacer at 1.1 times the measured capacity, the smallest first, and the audio passes them. `TestKeyframesDoNotHoldUpTheAudioOnAHostsUplink`:
+
+| Longest wait of the audio, ms | 6 Mbit/s | 8 Mbit/s | 12 Mbit/s |
+|---|---|---|---|
+| 20 Mbit/s for each layer | 110 | 77 | 44 |
+| A shared pacer | 29 | 23 | 12 |
+| And bursts of 5 ms | 24 | 16 | 7 |
+
+Only the first layer has transport-cc. My first version added the other layers' mean rate to its estimate, which then fell with each keyframe, also on a fast uplink.
+Now the next tracked packet stands for their bytes.
+
+| `auction.toml` at `cores32` | Notice the crash before, % | With the pacer and the [conditional resume](conditional-resume.md) | On cell_weak | Impaired, % | Steal, % |
+|---|---|---|---|---|---|
+| Seed 204 | 19.7; 14.8 | 5.3 | 4 of 60, from 41 of 78 | 0.45 | 4 |
+| Seed 203 | 15.8; 21.6 | 10.2 | 16 of 69 | 0.44 | 6 |
+
+These are the two seeds that had failed, and not new ones. The conditional resume alone changed nothing in `TestFaultsUnderADeadline` (4.5 and 5.0%), whose host has no queue.
+
+## Clocks that step back
+
+The origin took a backward step of up to 0.5 s for reordering, although it rejects B-frames. The capture times then trailed by that step for 15 s and more. It now re-anchors from 20 ms.
+
+The SDK keeps the highest of eight clock samples, so it missed a backward step of the region's clock for a minute, and dropped cues as expired. A check's round trip bounds
+its sample's delay, so one check now reveals the step, and the SDK sends one before it drops a cue.
+
 ## Shows without a deadline
 
 Seed 201 at `cores32`. Commit 6d67d856 has the origin's correction, but none of the SDK's changes.
@@ -94,15 +125,17 @@ Seed 201 at `cores32`. Commit 6d67d856 has the origin's correction, but none of 
 |---|---|---|
 | `experience.toml`: settled p50 / p95, ms | 322 / 1,462 | 322 / 1,510 |
 | Impaired, % | 0.33 | 0.34 |
-| Damaged audio, ms per minute | 4.1 | 8.3 |
+| Damaged audio of bystanders, ms per minute | 4.1 | 8.3 |
 | `showtime.toml`: first frame p99, ms | 463 | 6,274 (fail) |
 
-The failed run had 4.6% steal time, and its relays refused joins for lack of CPU. A later commit had 463 ms with 0.1% steal time. Neither that failure nor the
-damaged audio is explained.
+The failed run had 4.6% steal time, and its relays refused joins for lack of CPU. A later commit had 463 ms with 0.1% steal time. That failure is unexplained.
+
+The damaged audio did not reproduce: a later run of that seed had 1.1 ms per minute, and the audio of all viewers is [no worse than at 909628e](conditional-resume.md#real-processes).
+The figure rests on few events. That run's 1.8 s came from 23 of 1,031 bystanders, while the 5 s after the partition damaged 20 to 50 s of all viewers' audio, depending on the run.
+Bystanders include viewers whose relay is fed by the partitioned one, so the trees of a run probably decide the figure. The earlier records are gone, so that is not proven.
 
 ## What stands in the way
 
-- The share that notices a crash varies from 4 to 22% between runs, and its limit is 15%. In the last four runs, the share that noticed the pause followed it
-  (27, 20, 3 and 2%), as did cell_weak's share over all faults (83, 73, 23 and 35%). So the cause may be constant within a run, such as the faults' phase in the GOP. That is untested.
+- cell_edge nearly always notices a crash, which alone is the advisory limit of 5%. With seed 203, 11 viewers on cell_weak had their audio in time, and their video out of sync.
 - cell_edge has 5% of the viewers and most of the impaired seconds. A burst of loss there needs 545 ms, so it is either late or impaired.
 - A viewer gets 59 sends a second instead of 28. Audio could wait for the next video frame on a fast link, at the cost of 33 ms in a crash. That is not built.

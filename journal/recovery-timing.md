@@ -69,6 +69,6 @@ These are alternating runs of `crash-herd` at commit 029b9c0, four seeds three t
 The three earlier runs without any wait had a median of 7.5%, so the wait probably still costs a herd something. At 340 ms, a pause of 200 ms starts resumes only on the
 200 ms link. That holds in virtual time (4.1% of all viewers), and in one shortened real run at half size, where that link had 8 of the 73 affected viewers resume.
 
-## Open: a declined credit under the new rate controller
+## A declined credit under the new rate controller
 At commit 432503c, with 30 to 40 seeds, 60% of the viewers on the 200 ms link notice a pause and 20% a crash. Without credits, none notices a pause and 57% a crash.
-A smaller credit for a speculative resume, or a way to cancel it before its answer, might get both. Neither was tried.
+A smaller credit for a speculative resume, or a way to cancel it before its answer, might get both. The [conditional resume](conditional-resume.md) later did, and has replaced the speculation of this entry.
