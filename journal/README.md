@@ -61,6 +61,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [browser-deadline](browser-deadline.md): presenting at a show's deadline, and measuring it by pixels
 - [browser-engine](browser-engine.md): the SDK's engine over WebTransport, and why it is not shipped yet
 - [gateway-failover](gateway-failover.md): how publishers and browsers leave a dead region
+- [tiles](tiles.md): renditions by an element's size, and viewers that do not count
 - [browser-recovery](browser-recovery.md): silence detection and deferred answers
 
 ## Ticket store
