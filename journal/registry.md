@@ -101,6 +101,22 @@ take 90 minutes, and was not run. The IDs reach their limit after 42 minutes.
 A pause of 2 ms after each message of a stream, to batch more, added 3 ms at p50 and gave no clear gain: 1.0 to 1.3 cores in three
 alternating runs. It was removed. That network is in memory, so the pause might still save system calls on real sockets.
 
+## Size
+
+The goal was fewer source lines in `cluster`, `webhook`, `shows` and `consensus` than the 16,633 of 0.3.1, without test support. They have 20,819.
+
+| Part | 0.3.1 | Now |
+|---|---|---|
+| Publishers, state, cues and webhooks: `origin`, `showlog`, `webhook`, and now `shows` without `audience` | 4,827 | 4,654 |
+| `consensus` | | 1,861 |
+| `route`, which replaces the directory in `origin` | | 819 |
+| `audience`, for counts from memory | | 821 |
+| `revocation`, with the archive of ends, and `rpc`, with streams | 1,031 | 1,499 |
+| The rest of `cluster`, with zones and slow relays | 10,775 | 11,165 |
+
+So the authority is slightly smaller than the inference that it replaces, and has more features. We had estimated 2,500 new lines in all, and `consensus` alone takes three quarters of that, mostly
+for old disks and snapshots. A search for unreachable functions and for exported names without a caller found only about 150 lines, which are deleted.
+
 ## The simulation
 
 `TestSimulation` runs 3 or 5 real voters, the real clients and `succession.Situation` for 3 minutes of faults and 100 s without:
