@@ -38,7 +38,9 @@ changed with each join, and moved the trees with it. Two pauses never count, or 
 | Decision | Reason |
 |---|---|
 | The first hedge has the pass, and goes to the pass's second relay | It saves a round trip. That relay is in another zone, and an entry may be as slow as the first. |
-| The first flight wins | A relay that answers after a later request's relay is the slower one. The loser gets a leave and no Hello, so it has no slot, session or record. |
+| The first flight gets the Hello | The loser gets a leave and no Hello, so it has no slot, session or record. |
+| The loser takes over if its early media gets ahead | We guessed that the first flight was enough. But a slow relay often sends its flight at the end of a burst, and pauses again. With a pause of 2 s and a round trip of 100 ms, the first frame fell from 1,674 to 282 ms. The paused relay then records a short session that ends as moved. |
+| Early media that stops before the Grant starts a recovery | In the same simulation without a hedge in flight, 1,178 ms fell to 746. |
 | The relay bounds the hedges | Only it knows whether it is busy. A budget in the SDK would not bind, because a crowd's viewers each join once. |
 | A stalled keyframe gets one join at an alternate, without the pass | A continuation with a position gets no early media. A keyframe that has not begun is no evidence: most taps of a marketplace hit a cold show. |
 | The delay stays 160 ms | [sdk-join](sdk-join.md) measured 28% more handshakes at 100 ms. |
@@ -59,6 +61,24 @@ Only a first tap on a link with over 160 ms draws the second keyframe: a later o
 Two versions of the keyframe hedge failed existing tests. On an uplink of 24 kbit/s the repairs were late because of the viewer's own requests, and the hedge added to them: a late Grant now disables it.
 After a NAT rebinding, early media had paused for the Hello: the stall now counts from the Grant.
 
+## Results
+One valid run each at `cores32` on 7d20a795, which also has the release's other changes. The runs of the previous release (909628e) alternated with them, on the same seed. Steal time was under 2%.
+
+| Scenario, seed | | 909628e | 7d20a795 |
+|---|---|---|---|
+| slow-relays, 7401 to 7403 | First frame p99 in the fault | 1,029, in an earlier run | 498, **509**, 484 |
+| | Handshakes with keys per tap | | 1.01 |
+| gray-failures, 7404 | First frame p99 | 467, in an earlier run | 455 |
+| join-overload, 7405 | Admitted, % | 47.0 | **45.5** |
+| | Attempts per tap in the overload | 4.40 | 4.44 |
+| | Admitted first frame p99 | 812 | 788 |
+| join-storm, 7406 | First frame p99; p99.9 in the storm | 1,041; 3,044 | 1,085; **4,429** |
+| | Relays' CPU-seconds | 201 | **213** |
+| brownout, 7407 | Impaired seconds in the fault, % | 6.04 | 5.98 |
+| | Damaged audio, ms per minute | 155 | 171 |
+
+All pass their required limits. In gray-failures, 0.58% of the taps took over 500 ms, which is the floor, so 32 more late taps of 7,548 would put its p99 above 500. An earlier run had 552.
+
 ## TCP and retries
 In a deep overload, one run had 4.5 attempts per tap and 10,000 TCP connections. The SDK had four ways to that.
 
@@ -70,3 +90,5 @@ In a deep overload, one run had 4.5 attempts per tap and 10,000 TCP connections.
 | Every unanswered attempt was retransmitted for 3 s, and each wait was followed by three attempts. | The latest two without the pass are, and a wait is followed by two. |
 
 One attempt after each wait was too few: a viewer then ignored the only relay with a free slot, which the refusal had named.
+
+**The attempts per tap did not fall in join-overload.** Only simulations show the other three changes: the load tool does not count TCP connections.
