@@ -159,3 +159,7 @@ On one 32-core VM, a relay that carries no show cost the same at 200 and at 4,00
 |---|---|---|---|
 | 200 | 2.19, 2.11 | 3,569, 3,593 | 50, 50 |
 | 4,000 | 2.10, 2.15 | 4,004, 3,559 | 52, 52 |
+
+## With zones, hedges and region failover, on 128 machines
+The questions for this cluster: does big-night hold at `fleet`, where 10 regions, 20,000 shows, 5,000 cues a second and the loss of a zone and a region meet? And do the hedges and the avoidance of slow relays
+shorten full-size's tail on machines that really are slow? One machine holds a twentieth of the first, and its relays all lose the same time.
