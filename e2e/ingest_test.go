@@ -36,7 +36,6 @@ type ingestProcess struct {
 
 // startIngest runs `liverelay ingest` with every listener, and by default the capacity for one show.
 func (c sdkCluster) startIngest(extraArguments ...string) ingestProcess {
-	testtool.FindProgram(c.t, "ffmpeg")
 	return c.startIngestAt([]string{c.GetGatewayURL()}, extraArguments...)
 }
 

@@ -6,7 +6,7 @@ func TestIngestTestsAreSkippedWithoutFFmpeg(t *testing.T) {
 	t.Setenv("PATH", t.TempDir())
 	t.Setenv("REQUIRE_TEST_TOOLS", "")
 	t.Run("startIngest", func(t *testing.T) {
-		sdkCluster{t: t}.startIngest()
+		sdkCluster{t: t}.startIngestAt(nil)
 		t.Error("ingest has started without ffmpeg")
 	})
 }
