@@ -32,7 +32,7 @@ var getDefaultTransport = sync.OnceValue(func() http.RoundTripper {
 
 func newGatewayRequest(ctx context.Context, method, gatewayURL, path string) (*http.Request, error) {
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimRight(gatewayURL, "/")+path, nil)
-	if err != nil || request.URL.Host == "" {
+	if err != nil || request.URL.Host == "" || request.URL.Scheme != "https" && request.URL.Scheme != "http" {
 		return nil, fmt.Errorf("gateway URL is %q, expected https://HOST[:PORT] or http://HOST[:PORT]", gatewayURL)
 	}
 	return request, nil

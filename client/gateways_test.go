@@ -39,7 +39,7 @@ func TestGatewaysSkipAnUnavailableGatewayAndReportARefusedToken(t *testing.T) {
 	if _, err := gateways.FetchPass(t.Context(), "demo", "invalid"); err == nil || !strings.Contains(err.Error(), "401") {
 		t.Errorf("err = %v, expected status 401", err)
 	}
-	for _, urls := range [][]string{nil, {working.URL, "eu.example.com"}} {
+	for _, urls := range [][]string{nil, {working.URL, "eu.example.com"}, {working.URL, "htps://eu.example.com"}} {
 		if _, err := NewGateways(http.DefaultClient, urls...); err == nil {
 			t.Errorf("NewGateways accepted the URLs %q", urls)
 		}
