@@ -111,13 +111,18 @@ func (f *Feed) Release() {
 	}
 }
 
-// HideViewer keeps the feed's viewer out of the counts that the backend reads. It still counts as load.
-func (f *Feed) HideViewer() {
+// SetViewerHidden keeps the feed's viewer out of the counts that the backend reads, or returns it to them. A hidden
+// viewer still counts as load.
+func (f *Feed) SetViewerHidden(isHidden bool) {
 	f.state.manager.mutex.Lock()
 	defer f.state.manager.mutex.Unlock()
-	if f.kind == holderViewer && !f.isHidden && !f.isReleased {
-		f.isHidden = true
+	if f.kind != holderViewer || f.isHidden == isHidden || f.isReleased {
+		return
+	}
+	if f.isHidden = isHidden; isHidden {
 		f.state.hiddenViewerCount++
+	} else {
+		f.state.hiddenViewerCount--
 	}
 }
 

@@ -205,7 +205,7 @@ func (s *Session) reportJoin() {
 func (s *Session) AttachFeed(feed *cascade.Feed) {
 	s.releaseFeed()
 	if s.feed = feed; s.Identity.IsHidden {
-		feed.HideViewer()
+		feed.SetViewerHidden(true)
 	}
 	s.joinAudience()
 }
@@ -217,9 +217,17 @@ func (s *Session) releaseFeed() {
 	}
 }
 
+// setOpenState keeps a silent viewer out of the backend's counts, because it may be playing in another region.
+func (s *Session) setOpenState(state State) {
+	if s.state != state && s.feed != nil {
+		s.feed.SetViewerHidden(s.Identity.IsHidden || state == StateSilent)
+	}
+	s.state = state
+}
+
 // MarkSilent frees the slot of an open viewer who has stopped answering.
 func (s *Session) MarkSilent() {
-	s.state = StateSilent
+	s.setOpenState(StateSilent)
 	s.ReleaseSlot()
 	s.leaveAudience()
 }
@@ -231,7 +239,7 @@ func (s *Session) Reactivate() bool {
 	}
 	hasSlot := s.AcquireSlot()
 	if hasSlot {
-		s.state = StateActive
+		s.setOpenState(StateActive)
 		s.move.isEvacuating = false
 		s.shard.load.hasLimits = true // The limits from before the silence must be replaced.
 		s.joinAudience()
