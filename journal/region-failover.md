@@ -46,6 +46,17 @@ with short tokens. Now only a viewer who cannot refresh its token waits.
 `hedge.Call` asks the next gateway when one is late, and later calls skip it. Only a call that nobody waits for tests it, once a second. A pass of another region is then good evidence that the
 viewer's region is dead, so the join tries both at once. If only the gateways are dead, the own region still wins, and the link carries one keyframe in vain.
 
+### The nearest region is measured until something answers
+The first version sent one probe to each region, once. On real processes with round trips of 200, 30 and 110 ms in the bootstrap document's order, it often kept a distant region for the whole show.
+Two probes per region at the start, and one every 120 ms until the first answer, corrected that. After an outage, a region that is under 120 ms more distant can still win.
+
+| Viewers in the nearest region, of 24 | One probe | Repeated |
+|---|---|---|
+| One of its three entries is dead | 17 | 24 |
+| 5% loss | 20 | 24 |
+| The link is down for the first 0.3 to 0.6 s | 0 | 24 |
+| The link is down for the first 1 to 1.3 s | 22 | 23 |
+
 ### Nobody returns
 Moving back would cost a full handshake and a risk of a freeze, to gain a shorter round trip until the next swipe. New viewers return as soon as a gateway answers.
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/transport"
 )
 
 // journal/region-failover.md has the measurements behind these values.
@@ -20,6 +21,9 @@ const (
 	otherRegionDelay = 400 * time.Millisecond
 	// A region replaces the first as the home region only if it is nearer by nearestMargin, which exceeds most jitter.
 	nearestMargin = 15 * time.Millisecond
+	// The first measurement probes firstMeasurementProbeCount relays of each region, so that a dead zone or a lost
+	// datagram does not hide the nearest.
+	firstMeasurementProbeCount = 2
 	// confirmationProbeCount relays of the preferred region are probed when another region has shown that the link works.
 	confirmationProbeCount = 3
 	// Another region's answer shows that only for confirmationLifetime.
@@ -52,6 +56,9 @@ type regionHedge struct {
 	state                       regionHedgeState
 	stepTime                    time.Time
 	attemptCount, nearestRegion int
+	// measurementTime is when to probe all regions again to find the nearest, and zero from the join's first answer on.
+	// After an outage, the join's retransmission to the first region would otherwise win at any distance.
+	measurementTime time.Time
 	// isFailover marks the join of a recovery, whose restarts and resumes stand for the preferred region's attempts.
 	isFailover bool
 	// hasPreferredAnswer is set by any answer of the preferred region.
@@ -85,10 +92,16 @@ func (h *regionHedge) start(now time.Time, j *join, isFirstJoin bool) {
 	case len(j.targets) == 0 || e.directory.fallbackRegion != nil:
 		h.state, h.stepTime = regionsHedging, now
 	case e.config.MeasuresRegions && e.directory.getEstimate(j.preferredRegion).rtt == 0:
-		h.state, h.stepTime = regionsMeasuring, now.Add(fallbackDelay)
-		e.survey.probeRegion(now, j.preferredRegion)
-		h.probeOtherRegions(now)
+		h.state, h.stepTime, h.measurementTime = regionsMeasuring, now.Add(fallbackDelay), now.Add(retransmitInterval)
+		for range firstMeasurementProbeCount {
+			h.measureRegions(now)
+		}
 	}
+}
+
+func (h *regionHedge) measureRegions(now time.Time) {
+	h.join.engine.survey.probeRegion(now, h.join.preferredRegion)
+	h.probeOtherRegions(now)
 }
 
 // startFailover makes the join try only other regions than the session's.
@@ -96,7 +109,9 @@ func (h *regionHedge) startFailover(now time.Time) {
 	h.isFailover, h.join.targets = true, nil
 	h.state, h.stepTime = regionsAwaitingPreferred, now
 	d := &h.join.engine.directory
-	if regions := d.listFallbackRegions(d.region); len(regions) == 1 || len(d.getEstimate(regions[0]).relays) > 0 {
+	regions := d.listFallbackRegions(d.region)
+	// No survey runs on TCP. The estimates are then those of an earlier failover, and lack the region that it left.
+	if len(regions) == 1 || len(d.getEstimate(regions[0]).relays) > 0 && !h.join.engine.network.useTCP {
 		h.state = regionsHedging
 	}
 }
@@ -125,6 +140,10 @@ func (h *regionHedge) poll(now time.Time) time.Time {
 	if len(e.config.Regions) == 1 || isMoveOptional || h.awaitsAdmission() {
 		return time.Time{}
 	}
+	if isDue(now, h.measurementTime) {
+		h.measureRegions(now)
+		h.measurementTime = now.Add(e.network.stretchInterval(now, retransmitInterval))
+	}
 	switch {
 	case now.Before(h.stepTime):
 	case h.state == regionsComparing:
@@ -135,7 +154,7 @@ func (h *regionHedge) poll(now time.Time) time.Time {
 	default:
 		h.tryNextRegion(now)
 	}
-	return h.stepTime
+	return transport.PickEarlier(h.stepTime, h.measurementTime)
 }
 
 // awaitsAdmission reports whether a relay has sent its flight, and its time for the admission has not run out.

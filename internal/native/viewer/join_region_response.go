@@ -12,7 +12,8 @@ import (
 
 // handleProbeAnswer handles the answer of relay to a probe of any part of the Engine.
 func (h *regionHedge) handleProbeAnswer(now time.Time, relay target, status control.Status) {
-	j := h.join
+	j, isFirstAnswer := h.join, !h.measurementTime.IsZero()
+	h.measurementTime = time.Time{}
 	switch {
 	case relay.region == j.preferredRegion:
 		if !h.hasPreferredAnswer && !h.answerTime.IsZero() && status == control.StatusOK && !h.isFailover {
@@ -20,7 +21,7 @@ func (h *regionHedge) handleProbeAnswer(now time.Time, relay target, status cont
 		}
 		h.recordPreferredAnswer(now)
 	case status != control.StatusOK:
-	case h.state == regionsMeasuring:
+	case h.state == regionsMeasuring || isFirstAnswer:
 		h.state, h.nearestRegion, h.stepTime = regionsComparing, relay.region, now.Add(nearestMargin)
 	case h.state == regionsComparing:
 	case h.state == regionsSurveying && !h.awaitsAdmission():
@@ -31,13 +32,18 @@ func (h *regionHedge) handleProbeAnswer(now time.Time, relay target, status cont
 	}
 }
 
-// preferRegion makes region, which has answered first, the home region.
-func (h *regionHedge) preferRegion(now time.Time, region int) {
+func (h *regionHedge) setHomeRegion(region int) {
 	j, d := h.join, &h.join.engine.directory
 	d.homeRegion, j.preferredRegion = region, region
 	d.setRegion(region)
-	j.targets = d.listRegionTargets(region)
-	j.targetIndex, j.silentCount = 0, 0
+	j.targets, j.targetIndex = d.listRegionTargets(region), 0
+}
+
+// preferRegion starts again in region, which has answered a probe first.
+func (h *regionHedge) preferRegion(now time.Time, region int) {
+	j, d := h.join, &h.join.engine.directory
+	h.setHomeRegion(region)
+	j.silentCount = 0
 	j.engine.network.replaceRTT(d.getEstimate(region).rtt)
 	j.engine.transactions.removeKind(now, control.KindJoin)
 	h.recordPreferredAnswer(now)
@@ -90,6 +96,10 @@ func (h *regionHedge) recordOtherAnswer(now time.Time) {
 // holdsAnswer reports whether the join must not handle response, the answer to its attempt t, now.
 func (h *regionHedge) holdsAnswer(now time.Time, t *transaction, response *control.Response) bool {
 	j, e := h.join, h.join.engine
+	if !h.measurementTime.IsZero() && t.region != j.preferredRegion {
+		h.setHomeRegion(t.region) // Its answer has preceded those of all probes.
+	}
+	h.measurementTime = time.Time{}
 	if t.region == j.preferredRegion {
 		h.recordPreferredAnswer(now)
 		if j.pending == nil || j.pending.region != t.region {

@@ -326,6 +326,56 @@ func TestViewerWithoutAHomeRegionPicksTheNearest(t *testing.T) {
 	}
 }
 
+// newMeasuringSimulation has no home region, and its first region is the most distant.
+func newMeasuringSimulation(t testing.TB) *simulation {
+	s := newRegionSimulation(t, cleanLink, 1)
+	s.config.MeasuresRegions = true
+	for _, relay := range s.relays[:homeRelayCount] {
+		relay.backboneRTT = nearRTT + 2*retransmitInterval
+	}
+	return s
+}
+
+func TestViewerThatStartsInAnOutagePicksTheNearestRegion(t *testing.T) {
+	for outage := 50 * time.Millisecond; outage < 3*time.Second; outage += 73 * time.Millisecond {
+		s := newMeasuringSimulation(t)
+		s.dropDatagram = func(queuedDatagram) bool { return true }
+		s.runFor(outage)
+		s.dropDatagram = nil
+		s.runFor(3 * time.Second)
+		s.requireRegion(nearRegion)
+	}
+}
+
+func TestViewerPicksTheNearestRegionBesideItsDeadEntry(t *testing.T) {
+	for index := range 2 {
+		s := newMeasuringSimulation(t)
+		s.relays[homeRelayCount+1+index].isUnreachable = true
+		s.runFor(3 * time.Second)
+		s.requireRegion(nearRegion)
+	}
+}
+
+func TestMeasuringViewerOnTCPSkipsADeadFirstRegion(t *testing.T) {
+	s := newMeasuringSimulation(t)
+	s.dropDatagram = dropUDP
+	s.setRegionDead(0, true)
+	s.runFor(4 * time.Second)
+	s.requirePlaying(1, 0)
+}
+
+func TestViewerOnTCPReturnsToTheNearestRegionAtASecondFailover(t *testing.T) {
+	s := newRegionSimulation(t, cleanLink, 1)
+	s.dropDatagram = dropUDP
+	s.runFor(5 * time.Second)
+	for _, regions := range [][2]int{{0, nearRegion}, {nearRegion, 0}} {
+		s.setRegionDead(regions[0], true)
+		s.runFor(5 * time.Second)
+		s.requireRegion(regions[1])
+		s.setRegionDead(regions[0], false)
+	}
+}
+
 // BenchmarkRegions reports what a region's death and the viewer's own outage cost. journal/region-failover.md has the
 // results.
 func BenchmarkRegions(b *testing.B) {
