@@ -61,16 +61,26 @@ Two probes per region at the start, and one every 120 ms until the first answer,
 Moving back would cost a full handshake and a risk of a freeze, to gain a shorter round trip until the next swipe. New viewers return as soon as a gateway answers.
 
 ## Results
-Real processes at `cores32`, three runs of three. "Admitted" counts from the death.
+Real processes at `cores32`, six runs of six: three of d85477b4, and three of 37cde77a. "Admitted" counts from the death.
 
 | Seed | Backbone, ms | Viewers to the nearer and the farther region | Refusals | Join sent, p50 | Admitted, p50 / p95 | `recovery_ms` p95 |
 |---|---|---|---|---|---|---|
 | 941 | 81, 133 | 823, 460 | 0 | 339 | 678 / 1,042 | 1,056 |
 | 942 | 55, 131 | 776, 511 | 0 | 349 | 661 / 987 | 1,007 |
 | 943 | 51, 138 | 849, 452 | 0 | 346 | 651 / 983 | 1,022 |
+| 951 | 118, 133 | 783, 502 | 0 | 339 | 734 / 1,096 | 1,138 |
+| 952 | 59, 91 | 899, 407 | 0 | 335 | 620 / 985 | 872 |
+| 953 | 46, 53 | 763, 523 | 0 | 340 | 593 / 965 | 776 |
 
-That is about 1.2 times the limit. The median admission took 31 to 36 ms more than its two round trips, mostly jitter. The rest is the 120 to 190 ms in which the own region may answer, and the farther region's share.
+The admission's p95 is about 1.2 times the limit for each run's nearer region. The median admission took 31 to 36 ms more than its two round trips, mostly jitter. The rest is the 120 to 190 ms in which the own region may answer, and the farther region's share.
 The few viewers over 1.5 s were on the 200 ms link. Some had been in a recovery already, with media still arriving, which cancelled the fast path. The end of that media now starts it again.
+A viewer whose region answers a probe just before it dies still takes the slower path: one of seed 953 sent its join after 1.7 s, probably for that reason.
+
+In one more run (seed 954, backbone 46 and 50 ms), no viewer had a pass, and the region returned after 10 s. Its new viewers had their first frame after 381 ms at p50 and 809 at p95, over a window of which 9 s
+of 23 were before the return. No playing viewer joined again, and new viewers were at home within a second.
+
+Alternating with release 0.3.1, two runs each of `regions.toml` had a `recovery_ms` p95 of 2,372 and 2,651 before, and 0 after, for the region's death. One of the two missed the goal that no viewer
+below a dead root reconnects: 0.7% did, and we did not find out why. One run each of `experience.toml`, which has one region, met and missed the same limits.
 
 `go test ./internal/native/viewer -run '^$' -bench Regions -benchtime 1000x` runs the engine in virtual time, on the links of `showtime.toml`, with other regions 60 and 150 ms away. No viewer has a pass.
 A fault's time is the end of the last freeze within 3 s, so the first row's "before" is cut off.
@@ -86,7 +96,7 @@ A fault's time is the end of the last freeze within 3 s, so the first row's "bef
 The outage's p95 lies on the edge of the 200 ms link's 5%, where a few samples move it. With 200 outages on that link alone, the mean was 1,003 ms with one region and 1,001 with three. On the 110 ms link, it was 227 and 239.
 
 ## Cost
-- A playing viewer sends about two probes of 420 bytes a minute. In the three real runs, no join reached another region from a viewer whose region was alive, in 13,000 taps.
+- A playing viewer sends about two probes of 420 bytes a minute. In the six real runs, no other region answered a join of a viewer whose region was alive, in 26,000 taps.
 - An outage of under about 1.2 s costs another region one unfinished handshake.
 - A region whose relays all pause for over about half a second loses its viewers, where they used to wait for 1.5 s.
 - Probes need no token, so anyone can learn a region's spare capacity to within an eighth.
