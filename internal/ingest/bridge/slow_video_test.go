@@ -67,7 +67,12 @@ func checkSlides(t *testing.T, options transcodeOptions, slides slideShow, timeo
 	context.AfterFunc(ctx, func() { writer.Close() })
 	expectedTime := time.Duration(4-slides.reorderedCount) * time.Second
 	show, err := transcodeWithProgress(t, options, func(onPacket func(packet) error) error {
-		return readTransportStream(io.MultiReader(bytes.NewReader(clip), idleInput), onPacket)
+		startTime := time.Now()
+		return readTransportStream(io.MultiReader(bytes.NewReader(clip), idleInput), func(next packet) error {
+			// All packets count as arriving at startTime, so that a pause of this process makes none stale.
+			next.demuxerDelay = time.Since(startTime)
+			return onPacket(next)
+		})
 	}, func(show transcodedShow) {
 		if len(show.audio) > 0 && !slices.ContainsFunc(show.video[:], func(frames []*media.Frame) bool {
 			return len(frames) == 0 ||
@@ -79,8 +84,11 @@ func checkSlides(t *testing.T, options transcodeOptions, slides slideShow, timeo
 	requireNoError(t, err)
 	indexes := decodeFrameIndexes(t, options.ffmpegPath, show.video[2])
 	var expected []int
-	for index := min(slides.staleCount, max(slides.frameCount-len(indexes), 0)); index < slides.frameCount; index++ {
-		expected = append(expected, index)
+	droppedCount := slides.frameCount - len(indexes) // The stale frames that had not left when the pause was seen.
+	for index := range slides.frameCount {
+		if index < slides.staleCount-droppedCount || index >= slides.staleCount {
+			expected = append(expected, index)
+		}
 	}
 	if !slices.Equal(indexes, expected) || len(show.audio) < 250 {
 		t.Errorf("pictures %v and %d Opus packets, expected %v and 250", indexes, len(show.audio), expected)
