@@ -79,6 +79,10 @@ One valid run each at `cores32` on 7d20a795, which also has the release's other 
 
 All pass their required limits. In gray-failures, 0.58% of the taps took over 500 ms, which is the floor, so 32 more late taps of 7,548 would put its p99 above 500. An earlier run had 552.
 
+**The second window and the longer half-life gained less at `cores32` than elsewhere.** With 5 to 20 relays on 4 cores, passes stopped naming a slow relay after about 1 s, and none returned. In the three runs
+above, that still took 2 s, and returning relays got 120 to 290 taps a run. We have not found why. One untested guess: the overload controller empties such a relay after two very long pauses, so the
+third, which caps both, is short. Record `liverelay_lag_seconds` of all relays during a run to decide that.
+
 ## TCP and retries
 In a deep overload, one run had 4.5 attempts per tap and 10,000 TCP connections. The SDK had four ways to that.
 
