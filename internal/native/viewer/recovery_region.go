@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/native/control"
@@ -128,10 +129,15 @@ func (r *recovery) recordOtherRegionOffer(now time.Time, relay target) {
 }
 
 // postponeFailover handles another region's final status for the token, and reports whether the recovery continues. The
-// session outlasts its token, so a region that is only late keeps the viewers who cannot get another.
+// session outlasts its token, so a region that is only late keeps the viewers who cannot get another. Its time counts from
+// the first refusal, because the silence before that may have been the link's.
 func (r *recovery) postponeFailover(now time.Time, status control.Status) bool {
 	awaitsToken := status == control.StatusTokenExpired && r.engine.config.CanRefreshToken
-	if !r.engine.join.isFailover() || r.lacksRegionOffer(now) || awaitsToken || status >= control.StatusRevoked {
+	if !r.engine.join.isFailover() || awaitsToken || status >= control.StatusRevoked {
+		return false
+	}
+	r.tokenRefusalTime = cmp.Or(r.tokenRefusalTime, now)
+	if r.lacksRegionOffer(now) && now.Sub(r.tokenRefusalTime) >= otherRegionProbeDelay {
 		return false
 	}
 	r.engine.endFailover(now)

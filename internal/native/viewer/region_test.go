@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"errors"
 	"math"
 	"net/netip"
 	"slices"
@@ -195,6 +196,31 @@ func TestPausedRegionKeepsAViewerWhoseTokenHasExpired(t *testing.T) {
 	s.dropDatagram = nil
 	s.runFor(2 * time.Second)
 	s.requirePlaying(1, 0)
+}
+
+// After an outage, TCP's backoff or further loss can delay the own region's answers beyond another's handshake.
+func TestOwnOutageKeepsAViewerWhoseTokenHasExpired(t *testing.T) {
+	s := startPlayingWithRegions(t)
+	s.tokenStatuses[s.config.Token] = control.StatusTokenExpired
+	s.runOffline(2 * time.Second)
+	s.dropDatagram = func(d queuedDatagram) bool { return d.relay.region == 0 }
+	s.runFor(otherRegionProbeDelay)
+	if len(s.listEvents(EventAnswered, control.KindJoin)) == 0 {
+		s.failf("no other region has refused the token")
+	}
+	s.dropDatagram = nil
+	s.runFor(2 * time.Second)
+	s.requirePlaying(1, 0)
+}
+
+func TestDeadRegionStopsAViewerWhoseTokenHasExpired(t *testing.T) {
+	s := startPlayingWithRegions(t)
+	s.tokenStatuses[s.config.Token] = control.StatusTokenExpired
+	s.setRegionDead(0, true)
+	s.runFor(3 * otherRegionProbeDelay)
+	if err, expected := s.engine.Err(), (StatusError{control.StatusTokenExpired}); !errors.Is(err, expected) {
+		s.failf("err = %v, expected %v", err, expected)
+	}
 }
 
 func TestFailoverRefreshesAnExpiredTokenAtOnce(t *testing.T) {
