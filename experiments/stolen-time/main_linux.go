@@ -21,8 +21,15 @@ func main() {
 		log.Fatalf("-share = %v, expected a value between 0 and 1", *share)
 	}
 	runtime.GOMAXPROCS(runtime.NumCPU() + 2)
-	for cpu := range runtime.NumCPU() {
-		go occupyCPU(cpu, float64(*meanBurst), float64(*meanBurst)*(1-*share) / *share)
+	var allowedCPUs unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowedCPUs); err != nil {
+		log.Fatalf("read the CPU affinity: %v", err)
+	}
+	for cpu, count := 0, 0; count < allowedCPUs.Count(); cpu++ {
+		if allowedCPUs.IsSet(cpu) {
+			count++
+			go occupyCPU(cpu, float64(*meanBurst), float64(*meanBurst)*(1-*share) / *share)
+		}
 	}
 	time.Sleep(*duration)
 }
