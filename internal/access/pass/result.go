@@ -11,8 +11,7 @@ const (
 	ResultExpired Result = "expired"
 	// ResultRevoked also covers a show that has ended.
 	ResultRevoked Result = "revoked"
-	// ResultNoCapacity means that the pass is valid, but the relay may have no slot left after the handshake, or is too
-	// busy for the keyframe of a hedge.
+	// ResultNoCapacity means that the pass is valid, but the relay may have no slot left after the handshake.
 	ResultNoCapacity Result = "no_room"
 	// ResultLimited means that the pass is valid, but it or its subject has had its share of early media.
 	ResultLimited Result = "limited"

@@ -1,14 +1,14 @@
 package control
 
-// Hedge says which work of the same viewer a join repeats. A relay spends only idle time on repeated work.
+// Hedge says which work of the same viewer a join repeats. A relay without idle time refuses a hedge.
 type Hedge uint8
 
 // The values of Hedge.
 const (
 	HedgeNone Hedge = iota
-	// HedgeOfRequest has the pass, as does an unanswered attempt at another relay. A busy relay sends no early media.
+	// HedgeOfRequest has the pass, as does an unanswered attempt at another relay.
 	HedgeOfRequest
-	// HedgeOfKeyframe comes from a viewer whose first keyframe has stalled at another relay. A busy relay refuses it.
+	// HedgeOfKeyframe comes from a viewer whose first keyframe has stalled at another relay.
 	HedgeOfKeyframe
 )
 

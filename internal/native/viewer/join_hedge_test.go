@@ -57,6 +57,45 @@ func TestKeyframeHedgeMakesOneAttempt(t *testing.T) {
 	}
 }
 
+// startInBusyRegion returns a simulation with a pass for the first two relays. Every relay declines hedges.
+func startInBusyRegion(t *testing.T) *simulation {
+	s := newSimulation(t, cleanLink, 1)
+	s.config.Regions = s.config.Regions[:1]
+	s.config.Pass = &control.PassDocument{
+		Sealed: []byte{1}, Secret: make([]byte, len(control.Key{})),
+		Relays: []control.Relay{s.relays[0].describeRelay(), s.relays[1].describeRelay()},
+	}
+	for _, relay := range s.relays {
+		relay.declinesHedges = true
+	}
+	s.dropDatagram = func(d queuedDatagram) bool { return isRequest(d.data, control.KindPadding) }
+	return s
+}
+
+func TestDeclinedHedgeAwaitsTheFirstRelay(t *testing.T) {
+	s := startInBusyRegion(t)
+	s.relays[0].backboneRTT = hedgeDelay + cleanRTT
+	s.runFor(2 * time.Second)
+	s.requirePlaying(1, 0)
+	if count := len(s.listEvents(EventAttemptStarted, control.KindJoin)); count != 2 || s.handshakeCount != 1 {
+		s.failf("%d attempts and %d handshakes, expected 2 and 1", count, s.handshakeCount)
+	}
+}
+
+func TestRelayThatDeclinedAHedgeReplacesADeadOne(t *testing.T) {
+	s := startInBusyRegion(t)
+	s.relays[0].isUnreachable = true
+	s.runFor(2 * time.Second)
+	s.requirePlaying(1, 0)
+	attempts := s.listEvents(EventAttemptStarted, control.KindJoin)
+	if len(attempts) != 3 || s.connected.Path.Remote != s.relays[1].address || s.engine.current.hasPass {
+		s.failf("%d attempts, and connected on %v, expected a third without the pass at the second relay", len(attempts), s.connected.Path)
+	}
+	if delay := attempts[2].Time.Sub(attempts[0].Time); delay > 2*hedgeDelay+10*time.Millisecond {
+		s.failf("the third attempt began after %v, expected two hedge delays", delay)
+	}
+}
+
 func TestShowWithoutFramesCausesNoHedge(t *testing.T) {
 	s := newSimulation(t, cleanLink, 1)
 	for _, relay := range s.relays {

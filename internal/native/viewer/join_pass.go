@@ -50,7 +50,7 @@ func (j *join) attachPass(t *transaction) {
 		}
 	}
 	switch {
-	case unansweredCount >= maxPassAttempts || unansweredCount > 0 && (j.hasWaited || t.subject.Path.TCP):
+	case unansweredCount >= maxPassAttempts || unansweredCount > 0 && (j.hasWaited || j.hasDeclinedHedge || t.subject.Path.TCP):
 		return
 	case unansweredCount > 0:
 		t.request.Hedge = control.HedgeOfRequest
@@ -60,6 +60,19 @@ func (j *join) attachPass(t *transaction) {
 	}
 	t.request.Pass = pass.Sealed
 	t.request.PassSecret = (*control.Key)(pass.Secret)
+}
+
+// handleDeclinedHedge leaves the earlier attempt another hedge delay, because its relay is probably just as busy as the one
+// that has refused t. The next attempt goes to the latter, which is alive. See journal/stolen-time.md.
+func (j *join) handleDeclinedHedge(now time.Time, t *transaction, refusal *control.Response) {
+	if t.isAnswered {
+		return
+	}
+	j.engine.transactions.recordAnswer(now, t, refusal)
+	j.transport.recordRefusal(now, t.subject.Path, refusal)
+	j.hasDeclinedHedge = true
+	relay := target{address: t.subject.Path.Remote}
+	j.targetIndex = max(slices.IndexFunc(j.targets, relay.hasSameAddress), 0)
 }
 
 // handlePacket handles an authentic SRTP packet of the pending connection. Without a pass, that shows the

@@ -31,6 +31,9 @@ func (j *join) handleResponse(now time.Time, t *transaction, response *control.R
 			j.postponeHedges(now)
 			j.engine.events.emit(now, EventChallenged, t.subject)
 		}
+	case response.Status == control.StatusRetryAfter && t.request.Hedge == control.HedgeOfRequest:
+		j.recordAnswer(now, t)
+		j.handleDeclinedHedge(now, t, response)
 	default:
 		j.recordAnswer(now, t)
 		j.handleRefusal(now, t, response)

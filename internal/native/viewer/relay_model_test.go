@@ -46,6 +46,7 @@ type modelRelay struct {
 	// refusesResumes stands for a free slot that another viewer takes between each probe and its resume.
 	refusesResumes bool
 	isUDPLate      bool
+	declinesHedges bool
 	// backboneRTT delays the relay's datagrams. The other two fields describe its region.
 	backboneRTT                            time.Duration
 	regionSpareCapacity, regionViewerCount uint32
@@ -217,7 +218,7 @@ func (r *modelRelay) handleAttempt(now time.Time, source udpio.Path, request *co
 	case c != nil && c.dtls.IsEstablished():
 		return nil, nil
 	case c != nil:
-	case r.isFull, r.refusesResumes && request.Kind == control.KindResume:
+	case r.isFull, r.refusesResumes && request.Kind == control.KindResume, r.declinesHedges && request.Hedge != control.HedgeNone:
 		return &key, &control.Response{Status: control.StatusRetryAfter}
 	case request.Condition.IsSet() && r.declinesResume(request.Condition):
 		return &key, &control.Response{Status: control.StatusPathChanged}

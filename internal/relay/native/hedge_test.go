@@ -30,7 +30,7 @@ func TestBusyRelayDeclinesTheWorkOfHedges(t *testing.T) {
 	}{
 		{control.HedgeNone, true, control.StatusOK, true},
 		{control.HedgeOfRequest, false, control.StatusOK, true},
-		{control.HedgeOfRequest, true, control.StatusOK, false},
+		{control.HedgeOfRequest, true, control.StatusRetryAfter, false},
 		{control.HedgeOfKeyframe, false, control.StatusOK, false},
 		{control.HedgeOfKeyframe, true, control.StatusRetryAfter, false},
 	} {
