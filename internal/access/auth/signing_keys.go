@@ -18,7 +18,9 @@ type KeyFingerprint [8]byte
 // fingerprintList holds the fingerprints of the key sets that its pointers identify.
 type fingerprintList struct {
 	staticKeys, fetchedKeys any
-	fingerprints            []KeyFingerprint
+	// fingerprints[i] is that of keys[i].
+	keys         []jwt.VerificationKey
+	fingerprints []KeyFingerprint
 }
 
 func computeFingerprint(key crypto.PublicKey) KeyFingerprint {
@@ -28,34 +30,44 @@ func computeFingerprint(key crypto.PublicKey) KeyFingerprint {
 }
 
 // findSigningKey returns which of keys has signed token. One of them must have.
-func findSigningKey(token *jwt.Token, keys []jwt.VerificationKey) KeyFingerprint {
+func (v *TokenVerifier) findSigningKey(token *jwt.Token, keys []jwt.VerificationKey) KeyFingerprint {
 	signedText := token.Raw[:strings.LastIndexByte(token.Raw, '.')]
 	for len(keys) > 1 && token.Method.Verify(signedText, token.Signature, keys[0]) != nil {
 		keys = keys[1:]
 	}
-	return computeFingerprint(keys[0])
+	list, signingKey := v.getFingerprintList(), keys[0].(interface{ Equal(crypto.PublicKey) bool })
+	for index, key := range list.keys {
+		if signingKey.Equal(key) {
+			return list.fingerprints[index]
+		}
+	}
+	return computeFingerprint(signingKey) // The key was removed during the verification.
 }
 
 // ListSigningKeys returns the keys that the verifier accepts now. The caller must not modify the result.
 func (v *TokenVerifier) ListSigningKeys() []KeyFingerprint {
+	return v.getFingerprintList().fingerprints
+}
+
+func (v *TokenVerifier) getFingerprintList() *fingerprintList {
 	current := fingerprintList{staticKeys: v.staticKeys.Load()}
 	if v.jwks != nil {
 		current.fetchedKeys = v.jwks.keys.Load()
 	}
 	if cached := v.fingerprints.Load(); cached != nil &&
 		cached.staticKeys == current.staticKeys && cached.fetchedKeys == current.fetchedKeys {
-		return cached.fingerprints
+		return cached
 	}
 	return v.cacheFingerprints(current)
 }
 
-func (v *TokenVerifier) cacheFingerprints(list fingerprintList) []KeyFingerprint {
-	keys, _ := v.selectKeys("")
-	for _, key := range keys {
+func (v *TokenVerifier) cacheFingerprints(list fingerprintList) *fingerprintList {
+	list.keys, _ = v.selectKeys("")
+	for _, key := range list.keys {
 		list.fingerprints = append(list.fingerprints, computeFingerprint(key))
 	}
 	v.fingerprints.Store(&list)
-	return list.fingerprints
+	return &list
 }
 
 // RequestKeyRefresh schedules a fetch of the JWKS, if there is one, within the limit of jwksMinInterval.

@@ -187,7 +187,7 @@ func (v *TokenVerifier) verifySignature(token string) (*jwtClaims, KeyFingerprin
 	})
 	switch {
 	case err == nil:
-		return &claims, findSigningKey(authentic, candidateKeys), nil
+		return &claims, v.findSigningKey(authentic, candidateKeys), nil
 	case unknownKeyID == nil && len(candidateKeys) > 0 && v.jwks != nil && v.jwks.requestKey(token, searchedKeys):
 		// The issuer may have replaced the key under its kid. Forged tokens must not use up the retries of that kid.
 		return nil, KeyFingerprint{}, ErrKeyPending
