@@ -1,4 +1,4 @@
-// Package aesgcm provides AES-128-GCM for SRTP. On amd64 with VAES and VPCLMULQDQ it processes two blocks per
+// Package aesgcm provides AES-128-GCM for SRTP and DTLS. On amd64 with VAES and VPCLMULQDQ it processes two blocks per
 // instruction, or four with AVX-512, where the standard library processes one. See journal/vector-aes-gcm.md.
 package aesgcm
 

@@ -39,7 +39,7 @@ type Conn struct {
 // IsEstablished reports whether the peer's Finished has been verified.
 func (c *Conn) IsEstablished() bool { return c.established }
 
-// ReleaseCiphers frees up to 5 kB of expanded keys, which the next record computes again. Call it after each exchange:
+// ReleaseCiphers frees up to 3 kB of expanded keys, which the next record computes again. Call it after each exchange:
 // a handshake has about ten records, and the rest of a session a few each minute.
 func (c *Conn) ReleaseCiphers() {
 	c.finishedKeys.ciphers, c.readKeys.ciphers, c.writeKeys.ciphers = nil, nil, nil

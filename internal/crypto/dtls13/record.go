@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/liverelay/liverelay/internal/crypto/aesgcm"
 )
 
 const (
@@ -111,7 +113,7 @@ func deriveTrafficKeys(trafficSecret *digest, epoch uint8) trafficKeys {
 	return keys
 }
 
-// recordCiphers holds expanded keys, which take 1.8 kB.
+// recordCiphers holds expanded keys, which take 1 kB.
 type recordCiphers struct {
 	aead           cipher.AEAD
 	sequenceCipher cipher.Block
@@ -120,8 +122,7 @@ type recordCiphers struct {
 // expandKeys ignores errors that only a wrong key size causes.
 func (k *trafficKeys) expandKeys() (aead cipher.AEAD, sequenceCipher cipher.Block) {
 	if k.ciphers == nil {
-		block, _ := aes.NewCipher(k.key[:])
-		aead, _ = cipher.NewGCM(block)
+		aead, _ = aesgcm.New(&k.key)
 		sequenceCipher, _ = aes.NewCipher(k.sequenceKey[:])
 		k.ciphers = &recordCiphers{aead, sequenceCipher}
 	}
