@@ -30,6 +30,8 @@ type policy struct {
 	meanUsedCores float64
 	// holdSampleCount is the number of samples for which maxCount still applies.
 	holdSampleCount int
+	// doubledCount is the minimum for doubledSampleCount more samples.
+	doubledCount, doubledSampleCount int
 }
 
 func newPolicy(maxCount int) *policy { return &policy{maxCount: maxCount, baseCount: maxCount} }
@@ -45,7 +47,16 @@ func (p *policy) processorCount() int {
 	if p.holdSampleCount > 0 {
 		return p.maxCount
 	}
+	if p.doubledSampleCount > 0 {
+		return min(max(p.baseCount, p.doubledCount), p.maxCount)
+	}
 	return p.baseCount
+}
+
+// doubleProcessors answers a long run queue. Its machine may be full, and there each idle processor takes CPU time from
+// the other processes. See journal/stolen-time.md.
+func (p *policy) doubleProcessors() {
+	p.doubledCount, p.doubledSampleCount = 2*p.processorCount(), windowSampleCount
 }
 
 func (p *policy) useAllProcessors() { p.holdSampleCount = lagSampleCount }
@@ -54,7 +65,7 @@ func (p *policy) addSample(usedCores float64, hasLagged bool) {
 	p.meanUsedCores += (usedCores - p.meanUsedCores) / windowSampleCount
 	p.baseCount = min(p.baseCount, p.countProcessors(decreaseMargin*p.meanUsedCores))
 	p.baseCount = max(p.baseCount, p.countProcessors(p.meanUsedCores))
-	p.holdSampleCount = max(p.holdSampleCount-1, 0)
+	p.holdSampleCount, p.doubledSampleCount = max(p.holdSampleCount-1, 0), max(p.doubledSampleCount-1, 0)
 	if hasLagged || isSaturated(usedCores, p.baseCount) {
 		p.useAllProcessors()
 	}

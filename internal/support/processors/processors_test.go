@@ -43,6 +43,7 @@ func TestLagRestoresAllProcessorsBeforeTheNextSample(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// Virtual time waits only on the channels of its bubble.
 		lagSignal, herdSignal = make(chan struct{}, 1), make(chan struct{}, 1)
+		queueSignal = make(chan struct{}, 1)
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		go ScaleWithLoad(ctx)
@@ -61,6 +62,7 @@ func TestOnlyAFullyUsedIntervalIsASaturation(t *testing.T) {
 	const elapsed = time.Hour
 	for utilization, expected := range map[float64]bool{0.5: false, 1: true} {
 		lagSignal = make(chan struct{}, 1)
+		queueSignal = make(chan struct{}, 1)
 		isReduced.Store(true)
 		usedTime := time.Duration(utilization * float64(runtime.GOMAXPROCS(0)) * float64(elapsed))
 		saturationCheck.sampleTime, saturationCheck.cpuTime = time.Now().Add(-elapsed), ReadCPUTime()-usedTime
@@ -76,6 +78,7 @@ func TestOnlyABurstOfRecoveryRequestsRaisesTheHeapGoal(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(basePercent))
 	synctest.Test(t, func(t *testing.T) {
 		lagSignal, herdSignal = make(chan struct{}, 1), make(chan struct{}, 1)
+		queueSignal = make(chan struct{}, 1)
 		go ScaleWithLoad(t.Context())
 		time.Sleep(sampleInterval / 2)
 		for _, requestCount := range []int{herdRequestCount - 1, herdRequestCount - 1, herdRequestCount} {
@@ -153,7 +156,7 @@ func TestLagUsesOnlyTheUsefulProcessors(t *testing.T) {
 
 func TestLongRunQueueIsASaturation(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	lagSignal = make(chan struct{}, 1)
+	queueSignal = make(chan struct{}, 1)
 	isReduced.Store(true)
 	var isStopped atomic.Bool
 	var tasks sync.WaitGroup
@@ -168,7 +171,26 @@ func TestLongRunQueueIsASaturation(t *testing.T) {
 	CheckSaturation()
 	isStopped.Store(true)
 	tasks.Wait()
-	if len(lagSignal) == 0 {
-		t.Errorf("no lag signalled with %d runnable goroutines", 2*maxRunnableCount)
+	if len(queueSignal) == 0 {
+		t.Errorf("no queue signalled with %d runnable goroutines", 2*maxRunnableCount)
+	}
+}
+
+func TestLongRunQueueDoublesTheProcessorsForAWindow(t *testing.T) {
+	p := newPolicy(6)
+	p.addSample(0.1, false)
+	for _, expectedCount := range []int{2, 4, 6, 6} {
+		if p.doubleProcessors(); p.processorCount() != expectedCount {
+			t.Fatalf("%d processors, expected %d", p.processorCount(), expectedCount)
+		}
+	}
+	for sampleIndex := range windowSampleCount {
+		if p.processorCount() != 6 {
+			t.Fatalf("%d processors after %d samples, expected 6", p.processorCount(), sampleIndex)
+		}
+		p.addSample(0.1, false)
+	}
+	if p.processorCount() != 1 {
+		t.Errorf("%d processors after the window, expected 1", p.processorCount())
 	}
 }
