@@ -18,7 +18,8 @@ func (h *Handler) declinesHedge(now time.Time, request inboundRequest) bool {
 		return false
 	}
 	isBusy := h.handshakes.Delay(now, admission.PriorityJoin) > maxHedgeQueueDelay || h.handshakes.IsOverloaded() ||
-		h.isQueueFull(now, admission.PriorityJoin) || h.server.group.IsUDPLate(now)
+		h.isQueueFull(now, admission.PriorityJoin) || h.server.group.IsUDPLate(now) ||
+		h.server.group.Lag.GetLag(now) >= availability.MinSlowLag
 	return h.server.group.Admission.FindRefusalReason(admission.Request{
 		Role: admission.RoleViewer, Need: admission.NeedOptional, Show: request.Show, IsQueueFull: isBusy,
 	}) != availability.ReasonNone
