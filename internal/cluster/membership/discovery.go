@@ -3,6 +3,7 @@ package membership
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -114,6 +115,12 @@ func (d delegate) NotifyAlive(node *memberlist.Node) error {
 	if json.Unmarshal(node.Meta, &described) == nil {
 		described.Name, described.ID = node.Name, ids.DeriveRelayID(node.Name)
 		described.GossipAddress = getGossipAddress(node)
+		// memberlist.Create receives gossip before it stores this node's description, and could keep an earlier run's.
+		if described.ID == d.selfID && described.Instance == d.GetSelf().Instance {
+			d.isDescribed.Store(true)
+		} else if described.ID == d.selfID && !d.isDescribed.Load() {
+			return errors.New("it precedes this node's own description")
+		}
 		d.recordConflict(&described)
 		d.checkInstance(&described)
 		d.checkAddress(makePeer(described, node))
