@@ -21,7 +21,9 @@
 | Simulations that connect publishers at two relays at once | 1 in 256 for each pair | Offers of one virtual microsecond differ only in 8 random bits. | The simulation redraws a repeated time. |
 | Two tests of revocations | 1 failure in 66 runs | They read the clock twice, and compared whole seconds. | The token is dated first. |
 | `TestRepeatedViewerOfferSelectsAnotherRelay` | With any pause of 150 ms | A hedge won. | Virtual time |
-| Ingest's slide tests | With any pause of 3 s | Their input waited for ffmpeg, and then counted as silent. A wrapper that delays ffmpeg reproduced it. | Their silence limit is 30 s. |
+| Ingest's slide tests | With a pause of the process | A pause within the input made audio stale, or let pictures leave that the test expected to be dropped. A slow ffmpeg made the waiting input count as silent. I fixed that one first, and the tests failed again. | All packets get one arrival time, the first pictures may leave, and the silence limit is 30 s. A pause of 2 s before each of 56 packets then passed. |
+| `TestSurvivorFindsRestartedRelaysWithoutPeriodicExchange` | 16 of 700 | `memberlist.Create` receives gossip before it stores the node's own description, and kept that of the earlier run. A second state exchange, my first guess, changed nothing. | The node ignores that gossip until then: 0 of 900. |
 
 **What remains.** Two real offers for one show get one connection ID if their times round to the same microsecond, and one connection then counts as interrupted.
-`TestThumbnailsShareDecodes` failed in 2 of about 20 runs at idle priority, and `TestRelaysWithoutAQuorumCloseTheirGaps` in 2 of 33. A pause of 0.5 s and of 1 s would explain them.
+`TestThumbnailsShareDecodes` failed three times at idle priority on a full machine, `TestRelaysWithoutAQuorumCloseTheirGaps` twice and
+`TestUnusableAudioGivesAWarningAndLeavesTheVideo` once. Pauses of 0.5 s, 1 s and 1.8 s would explain them.
