@@ -95,7 +95,7 @@ In `liverelay dev`, a store takes 3.7 to 4.3% of a core, against 2.3 to 2.6% wit
 ### Are redemptions slower beside the cues?
 
 The first run of 10 minutes on a 32-core VM held 5,000 cues a second, with posts at 301 ms at p99. Redemptions rose from 1.7 to 15.6 ms at p99, and the steal time was 110% of the busy time.
-We suspected the shared disk, or the voter's garbage collection in the store's process. The benchmark now has a control: stores without a voter, timed in the same moments. Runs of 60 s, p99 in ms:
+We suspected the shared disk, or the voter's garbage collection in the store's process. The benchmark now has a control: stores without a voter, timed in the same moments. Runs of 60 s unless stated, p99 in ms in the steady phase:
 
 | Run | Steal | Without cues | At the leader | At a follower | Without a voter | Posts |
 |---|---|---|---|---|---|---|
@@ -103,9 +103,11 @@ We suspected the shared disk, or the voter's garbage collection in the store's p
 | All data in memory | 8% | 0.5 to 0.6 | 0.9 | 0.9 | 1.0 | 253 |
 | `GOGC=off` in all processes | 10% | 1.0 to 1.7 | 1.7 | 1.6 | 1.5 | 252 |
 | With spare connections, and no collections in the generator | 21% | 2.7 to 3.1 | 4.6 | 4.5 | 4.1 | 260 |
+| The same for 210 s, with two snapshots | 46% | 1.0 | 17.1 | 15.5 | 15.1 | 318 |
 
 Stores without a voter slow down as much as those with one, and the figures follow the steal time. So the voter's process is not the cause, and nothing in it was changed.
-The control shares the disk with all five voters. That disk's share is not isolated, but the load adds 0.4 ms without any disk, and 0 to 1.7 ms with it.
+The control shares the disk with all five voters. That disk's share is not isolated from the steal time. In the runs of 60 s, the load adds 0.4 ms without any disk, and 0 to 1.8 ms with it.
+Those runs end before the first snapshot, so a run with a disk for each store is still due.
 
 A second run of 10 minutes, whose figures are in [registry.md](../docs/registry.md#measure-it), missed the goal for posts in its long steady phase. Redemptions took 58 ms at p99 before its first cue,
 so the machine was disturbed. The benchmark does not record when within a phase, so the run does not prove that this was the only cause.
