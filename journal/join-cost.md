@@ -120,6 +120,28 @@ the token's, and its secret signs the ClientHello. As for browsers, a removed si
 
 The second new run had 33% steal time at 1,500 and 2,000. Its 897 had none, and is unexplained.
 
+## A second attempt
+The goal was 1.5 times the joins per core of 0.3.1. **We reached 1.0.** Side by side on the same cores, at 400 joins a second, a relay used 6.40, 7.35 and 7.00 CPU-seconds against 6.29, 7.18 and 6.97.
+The gateway used 10% more than that of 0.3.1 each time, which we did not explain. Saturation was not measured.
+
+| Change, in three runs beside its baseline on one core | Less time, % | Less allocation |
+|---|---|---|
+| The relay decodes only the token's payload (`BenchmarkPassJoin`) | 8.5, 1.1, 1.8 | 2 kB, 50 objects |
+| DTLS records use the AES-GCM of SRTP (the same) | 1.1, 0.6, 3.6 | 6 kB, 8 objects |
+| The gateway looks up its key's fingerprint (`BenchmarkPassRequest`, with its client) | 1.3, 1.9, 2.2 | 0.6 kB, 16 objects |
+
+What stands in the way, as shares of the relays' samples in a shortened showtime before these changes, with its steady viewers:
+
+| Share, % | Work | Why it stays |
+|---|---|---|
+| 27 | `sendmmsg` | A join still takes 14 sends. Most carry paced media, and fewer would mean longer bursts into shallow buffers. Not tried. |
+| 10 | X25519 and the signature | The relay must authenticate itself. |
+| 8 | Encrypting media | |
+| 4 | Allocation | |
+| 1.5 | Parsing the token | The pass would have to carry the token's hash, but its 81 bytes are full, and released players put them into a ufrag. |
+
+In the gateway, the token's signature is 26%, system calls 16%, the token's JSON 7%, and the choice of relays and the response's JSON 4% each. The SDK was not changed: verifying the server flight is 9% of the generator.
+
 ## Options not taken
 These date from 0.1.0, and none was built then. Each bound is the work's whole share of one relay profile.
 

@@ -41,7 +41,7 @@ changed with each join, and moved the trees with it. Two pauses never count, or 
 | The first flight gets the Hello | The loser gets a leave and no Hello, so it has no slot, session or record. |
 | The loser takes over if its early media gets ahead | We guessed that the first flight was enough. But a slow relay often sends its flight at the end of a burst, and pauses again. With a pause of 2 s and a round trip of 100 ms, the first frame fell from 1,674 to 282 ms. The paused relay then records a short session that ends as moved. |
 | Early media that stops before the Grant starts a recovery | In the same simulation without a hedge in flight, 1,178 ms fell to 746. |
-| The relay bounds the hedges | Only it knows whether it is busy. A budget in the SDK would not bind, because a crowd's viewers each join once. |
+| The relay bounds the hedges | Only it knows whether it is busy. A budget in the SDK would not bind, because a crowd's viewers each join once. At first a busy relay only withheld the early media: [stolen-time](stolen-time.md#the-causes-of-the-worse-result) says why it now refuses. |
 | A stalled keyframe gets one join at an alternate, without the pass | A continuation with a position gets no early media. A keyframe that has not begun is no evidence: most taps of a marketplace hit a cold show. |
 | The delay stays 160 ms | [sdk-join](sdk-join.md) measured 28% more handshakes at 100 ms. |
 

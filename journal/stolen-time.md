@@ -50,8 +50,41 @@ Beyond that point the relays keep their viewers and refuse joins, so the join ra
 - **Four shards and processors** used 5.6 cores instead of 6.4, and still refused 7% of the joins.
 - **Workers that follow their core without `LockOSThread`** avoid a handoff at each preemption. The generator's lag p99 was 38.5 against 52 ms in one pair, but other runs with the lock had 34 to 41.
 
+## The causes of the worse result
+The same load at a share of 36%, one run each. Runs near this limit either hold or collapse into refusals and retries, so **single runs rank no builds**. The counts are steadier than the outcomes.
+
+| Build | Real steal time, % | Sessions; 82,000 taps | Handshakes per session | First frame p50 / p99, ms | Impaired, % | Generator's lag p99, ms | Cores: relays, gateway, generator |
+|---|---|---|---|---|---|---|---|
+| 0.3.1 | 1.6 | 82,200 | 1.16 | 351 / 920 | 1.8 | 36 | 6.9, not reported, 8.1 |
+| With the changes above | 0.3 | 84,100 | 1.29 | 206 / 905 | 5.6 | 39 | 6.3, 1.2, 8.3 |
+| Busy relays refuse hedges | 0.6 | 69,300 | 1.22 | 436 / 8,631 | 23 | 61 | 6.2, 1.2, 9.1 |
+| The same | 11.4 | 43,800 | 1.27 | 5,567 / never | 79 | 62 | 5.2, 1.3, 9.3 |
+| Also from a lag of 8 ms | 0.4 | 79,700 | 1.12 | 237 / 3,391 | 13 | 56 | 6.3, 1.2, 8.7 |
+| Hedges refused, without the short queue's exemption | 0.2 | 74,600 | 1.09 | 274 / 7,470 | 15 | 40 | 6.1, 1.2, 8.6 |
+| Hedges refused, and the gateway ignores its run queue | 0.4 | 81,900 | 1.12 | 256 / 840 | 6.9 | 47 | 6.5, 0.7, 8.4 |
+| The same | 15.8 | 49,900 | 1.24 | 3,976 / never | 83 | 114 | 5.5, 0.3, 8.8 |
+
+- **The gateway's scaling takes half a core.** With all 32 processors it needs 1.2 cores for every pass, and without that step 0.7 for 88% of them. In 0.3.1 only 11% of the joins had a pass.
+- **A busy relay still did each hedge's handshake,** 21,000 in that run, and the viewer verified the loser's flight in order to leave it.
+- **The longer queue is no cause:** the run without it refused as many joins. The processor cap was not separated.
+- **Until joins are refused, the impaired seconds follow the generator's lag.** They are almost all `wrong_speed` and `speed_swings`, on Wi-Fi too, as when frames are delivered after their presentation time.
+  On 4 shared cores, 0.3.1 had 3.5% at a lag of 37 ms and 17% at 75 ms, and this release 13% at 70 ms and 21% at 109 ms.
+
+| Change | Gain by itself |
+|---|---|
+| A busy relay refuses a hedge before its handshake, and the viewer keeps waiting | On 4 cores, with the generator on two and a share of 36% of the nodes' two: 1.12 and 1.11 handshakes per session against 1.26, and 1.11 with 0.3.1. p99 was 494 and 500 ms against 1,631 and 525, and impaired seconds 0.16 and 0.30% against 0.83 and 0.13. No gain showed on 32 cores. |
+| A lag of 16 ms makes a relay busy | Early keyframes per session fell from 1.11 to 1.01, but at a share of 55%. `slow-relays.toml` then had a p99 of 468 ms, at 4.9% real steal time. |
+| A long run queue doubles a gateway's processors, and its limit is per processor | Not run on 32 cores. We expect a cost between 0.7 and 1.2 cores. |
+
+With the first two changes and a share of 55% of the nodes' cores, two runs served every join, with 1.2 and 6.9% impaired seconds. 0.3.1 served all with 0.13% in one run, and 73% with 54% in the other.
+**Beyond the limit, the join rate still falls faster than the CPU time:** 20% less for the relays served 47% fewer joins, beside 740,000 refusals.
+
+Two variants failed:
+- **After a refused hedge, the next attempt had the pass.** That drew 1.14 early keyframes per session, and a p99 of 3.8 s against 2.2.
+- **One copy of each request after a retry-after** showed no gain in two runs, which had more real steal time than their baselines.
+
 ## The generator and the cost of a join
-Neither was changed.
+The generator was not changed. [join-cost](join-cost.md#a-second-attempt) has the later changes to a join.
 
 - The generator collected no garbage during the shortened showtime, and the runtime's scavenger returns none of its reserved heap. The runtime does force a collection 120 s after the reservation.
   In one run of `big-night.toml`, the lag p99 of those 5 s was 5.8 ms instead of 3.8. A stall of 2 s did not occur.
