@@ -42,6 +42,13 @@ the nearest region to 75% of its spare capacity, and then the next.
 A session outlasts its token, but the join in another region does not. We first ignored `token_expired` for a second, so that a late region would keep its viewers. That would have added a second for every viewer of an app
 with short tokens. Now only a viewer who cannot refresh its token waits.
 
+That second first counted from the start of the recovery, so a longer outage of the link used it up. On real processes, 1 of 8 such viewers on TCP stopped with `token_expired` beside
+its healthy region, on a link that failed 30 times. It now counts from the first refusal.
+
+### An outage on TCP
+In two runs on real processes, each with 38 outages of 0.3 to 1.6 s and some with 35% loss afterwards, 3 of 24 viewers on TCP left their healthy region, and none of 40 on UDP. With release 0.3.1, 2 of 12 left in the first run.
+The probable cause is that the connections to the own region are in TCP's backoff while a new one to another region gets through. A longer confirmation would delay each failover on TCP by as much, and was not tried.
+
 ### The gateways' failure is remembered
 `hedge.Call` asks the next gateway when one is late, and later calls skip it. Only a call that nobody waits for tests it, once a second. A pass of another region is then good evidence that the
 viewer's region is dead, so the join tries both at once. If only the gateways are dead, the own region still wins, and the link carries one keyframe in vain.
