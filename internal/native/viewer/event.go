@@ -82,6 +82,8 @@ type Event struct {
 	Session    ids.SessionID
 	Epoch      ids.Epoch
 	Connection control.ConnectionID
+	// IsConditional marks a resume that its target declines if the viewer's relay is alive.
+	IsConditional bool
 
 	Status     control.Status
 	RetryAfter time.Duration

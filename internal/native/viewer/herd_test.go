@@ -2,6 +2,7 @@ package viewer
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,6 +44,7 @@ func TestQueuedResumeCausesNoSecondResumeAndFewProbes(t *testing.T) {
 	s.runFor(2 * time.Second)
 	s.requirePlaying(1, 1)
 	s.requireSpentTickets(1)
+	s.requireResumeCounts(1, 1) // The second is its hedge.
 	if expected := int(queueDelay/retransmitInterval) + 2; probeCount > expected {
 		s.failf("sent %d probes beside the pending resume, expected at most %d", probeCount, expected)
 	}
@@ -114,6 +116,7 @@ func TestLateRelaysCostNoSecondTicket(t *testing.T) {
 	s.runFor(3 * time.Second)
 	s.requirePlaying(1, 1)
 	s.requireSpentTickets(1)
+	s.requireResumeCounts(maxPendingResumes, 0)
 }
 
 func TestBusyRelaysAnswerOverTCPCausesNoChangeOfTransport(t *testing.T) {
@@ -128,7 +131,7 @@ func TestBusyRelaysAnswerOverTCPCausesNoChangeOfTransport(t *testing.T) {
 	s.dropDatagram = nil
 	s.runFor(2 * time.Second)
 	s.requirePlaying(1, 1)
-	if resume := s.requireSpentTickets(1)[0]; resume.Path.TCP {
+	if slices.ContainsFunc(s.requireSpentTickets(1), func(resume Event) bool { return resume.Path.TCP }) || s.connected.Path.TCP {
 		s.failf("the viewer resumed over TCP, expected UDP")
 	}
 }

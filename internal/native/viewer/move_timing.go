@@ -69,7 +69,7 @@ func (r *recovery) startSpeculativeResumes(now time.Time, targetCount int, hold 
 			return
 		}
 		t := e.resumer.makeResume(relay)
-		t.isSpeculative, t.expiry = true, now.Add(maxAnswerDelay)
+		t.isSpeculative, t.subject.IsConditional, t.expiry = true, true, now.Add(maxAnswerDelay)
 		t.request.Condition = control.ResumeCondition{SilentRelay: r.relay.id, Hold: hold, NewestVideoTime: e.playout.NewestVideoTime()}
 		if len(e.proofs.list) > 0 {
 			t.copyCount = provenCopyCount

@@ -29,6 +29,7 @@ func TestShortSilenceOfARelayCausesNoResume(t *testing.T) {
 	s.silenceFirstRelay(250 * time.Millisecond)
 	s.runFor(2 * time.Second)
 	s.requireSpentTickets(0)
+	s.requireResumeCounts(1, 0)
 	s.requireSeamless()
 }
 
@@ -38,6 +39,7 @@ func TestLongPathResumesWithoutWaitingForProbes(t *testing.T) {
 	s.runFor(3 * time.Second)
 	s.requirePlaying(1, 1)
 	s.requireSpentTickets(1)
+	s.requireResumeCounts(maxPendingResumes, 0)
 	detectionTime := s.listEvents(EventInterrupted, control.KindJoin)[0].Time
 	s.requireFirstPacketBy(control.KindResume, detectionTime.Add(longRTT+slack))
 }
@@ -96,6 +98,7 @@ func TestSpeculativeResumeIsDeclinedWhenTheRelayReturns(t *testing.T) {
 	s.runFor(3 * time.Second)
 	s.requirePlaying(1, 0)
 	s.requireSpentTickets(1)
+	s.requireResumeCounts(maxPendingResumes, 0)
 	connections := s.relays[1].connections
 	if len(s.listEvents(EventAbandoned, control.KindResume)) != 1 || !connections[len(connections)-1].isClosed {
 		s.failf("expected the viewer to leave the speculative connection, once")

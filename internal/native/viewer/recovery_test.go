@@ -111,6 +111,7 @@ func TestTunnelNeedsNoFullHandshake(t *testing.T) {
 			s.requirePlaying(1, resumeCount)
 			s.requireFirstPacketBy(s.connected.Request, deadline)
 			s.requireSpentTickets(resumeCount)
+			s.requireResumeCounts(1, resumeCount)
 		}
 	}
 }
@@ -134,6 +135,24 @@ func TestLostReplySpendsOneTicket(t *testing.T) {
 	s.requirePlaying(1, 1)
 	if s.connected.Epoch != 1 || s.connected.Time.After(deadline) {
 		s.failf("connected in epoch %d at %v", s.connected.Epoch, s.connected.Time)
+	}
+}
+
+// A conditional resume is repeated only after a probe's answer, which may come from another relay first.
+func TestLostReplyOfAConditionalResumeSpendsOneTicket(t *testing.T) {
+	for _, rtt := range []time.Duration{cleanRTT, longRTT} {
+		for gap := 200 * time.Millisecond; gap <= 2*time.Second; gap += 300 * time.Millisecond {
+			s := startPlayingAtRTT(t, rtt)
+			s.relays[0].isUnreachable = true
+			s.runUntilResumeAttempt()
+			s.recordDownlink(gap)
+			deadline := s.Now().Add(returnDelay + 2*rtt + slack)
+			s.runFor(2 * time.Second)
+			s.requirePlaying(1, 1)
+			if s.connected.Epoch != 1 || s.connected.Time.After(deadline) {
+				s.failf("RTT %v, gap %v: connected in epoch %d at %v, expected 1 and at most %v", rtt, gap, s.connected.Epoch, s.connected.Time, deadline)
+			}
+		}
 	}
 }
 

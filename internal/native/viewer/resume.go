@@ -83,6 +83,10 @@ func (r *resumer) makeResume(relay target) *transaction {
 // awaitAnswer repeats the resume t until its relay answers, and leaves the ticket to it.
 func (r *resumer) awaitAnswer(now time.Time, t *transaction) {
 	t.isSpeculative, t.expiry = false, time.Time{}
+	// After an outage t is overdue, although this is its first repetition.
+	if now.Sub(t.subject.StartTime) > resumeAnswerDelay-resumeMargin {
+		t.extendedDeadline = now.Add(max(linkReturnDelay, r.engine.network.rtt()+resumeMargin))
+	}
 	r.repeatOnPresentPath(now, t)
 	r.engine.session.retireTicket(t.request.Epoch)
 }

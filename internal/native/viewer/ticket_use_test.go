@@ -70,11 +70,24 @@ func (s *simulation) requireSpentTickets(expected int) []Event {
 	return resumes
 }
 
+// requireResumeCounts requires the numbers of started resumes with and without a condition.
+func (s *simulation) requireResumeCounts(conditionalCount, unconditionalCount int) {
+	s.t.Helper()
+	counts := map[bool]int{}
+	for _, resume := range s.listEvents(EventAttemptStarted, control.KindResume) {
+		counts[resume.IsConditional]++
+	}
+	if counts[true] != conditionalCount || counts[false] != unconditionalCount {
+		s.failf("started %d resumes with a condition and %d without, expected %d and %d",
+			counts[true], counts[false], conditionalCount, unconditionalCount)
+	}
+}
+
 // runUntilUnconditionalResume returns the start of the next resume that has no condition.
 func (s *simulation) runUntilUnconditionalResume() Event {
 	s.t.Helper()
 	for {
-		if resume := s.runUntilResumeAttempt(); !s.conditions[resume.Attempt].IsSet() {
+		if resume := s.runUntilResumeAttempt(); !resume.IsConditional {
 			return resume
 		}
 	}
