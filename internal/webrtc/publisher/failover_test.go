@@ -3,6 +3,7 @@ package publisher
 import (
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
@@ -121,6 +122,26 @@ func TestOfferMovesOnUntilAGatewayDecides(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// Only a real transport shows that an unanswered TLS handshake counts as no connection.
+func TestOfferPassesAGatewayWithoutATLSHandshake(t *testing.T) {
+	t.Parallel()
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer silent.Close()
+	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusForbidden)
+	}))
+	defer server.Close()
+	err = postOffer(t.Context(), []string{"https://" + silent.Addr().String(), server.URL}, failoverState{}, signaling.ClientOptions{
+		Protocol: signaling.WHIP, HTTPClient: server.Client(), Parameters: signaling.NewOfferParameters(),
+	}).err
+	if refusal, ok := errors.AsType[*signaling.StatusError](err); !ok || refusal.Status != http.StatusForbidden {
+		t.Errorf("err = %v, expected status 403", err)
 	}
 }
 
