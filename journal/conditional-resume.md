@@ -67,6 +67,14 @@ Alternating with 909628e, at under 0.5% steal time, before the third target:
 
 The first frame's p99 was already 550 to 570 ms [before these changes](presentation-deadline.md#shows-without-a-deadline), and is unexplained.
 
+## What the load tests count
+- `reconnect_pct` at first left out declined resumes, which changed its meaning. It counts them again, and `undeclined_reconnect_pct` does not. In virtual time, a pause of 200 ms
+  gives 100% and 0%. So the design misses the advisory 10% of `experience.toml`. The column "Resume in a pause" above has the second figure.
+- `lost_reply` began at the first resume. That had become the conditional one, which is declined, so no admitted resume lost its reply: `TestRecoveryFromOneFault` had no stale send.
+  It now begins at the first resume without a condition. The `split-ownership` rows above predate that, and do not compare the same fault.
+- If the reply of an admitted conditional resume is lost, the viewer repeats the resume only after a probe's answer. That costs one more round trip than for an ordinary resume.
+  At an RTT of 300 ms it also cost a second ticket in 4 of 37 gaps, until the repetition got a round trip of its own.
+
 ## Where a resume's time goes
 `experiments/recovery/trace-resumes.patch` and `summarize-trace.sh` time each phase inside the relay. The values are p50 / p90 / p99, in ms.
 

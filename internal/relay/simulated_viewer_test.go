@@ -122,7 +122,7 @@ func (v *simulatedViewer) recordEvent(event viewer.Event) {
 		if !event.Time.Add(v.relay.clockOffset).Before(v.sessionExpiry) && v.engine.GetStatistics().TicketCount > 0 {
 			v.renewalTime = event.Time
 		}
-	case event.Kind == viewer.EventAttemptStarted && event.Request == control.KindResume && v.replyGap > 0:
+	case event.Kind == viewer.EventAttemptStarted && event.Request == control.KindResume && v.replyGap > 0 && !event.IsConditional:
 		v.extendFault(&v.outageEnds[link.Downlink], v.replyGap)
 		v.replyGap = 0
 	}

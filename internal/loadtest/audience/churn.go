@@ -28,7 +28,8 @@ type churnState struct {
 	busyUntil  time.Time
 	// hasEvent is true if an event has been scheduled within duration_s.
 	hasEvent bool
-	// onContact, if set, is called when the viewer sends a resume or join.
+	// onContact, if set, is called when the viewer sends a join, or a resume without a condition. A conditional resume is
+	// declined while the other relays reach the viewer's relay, so the loss of its reply would leave no admitted connection.
 	onContact func(now time.Time, relay *Relay)
 }
 

@@ -72,7 +72,7 @@ func (p *whepPlayer) startSession(now time.Time) {
 }
 
 func (p *whepPlayer) connect(now time.Time) {
-	p.attemptIndex = p.beginAttempt(now, record.AttemptJoin, netip.AddrPort{})
+	p.attemptIndex = p.beginAttempt(now, record.AttemptJoin, netip.AddrPort{}, false)
 	options := whepclient.Options{
 		URL: p.GetWHEPURL(p.record.Region, p.ShowNames[p.show-1]), Token: p.token, Certificate: p.certificate, Wake: p.device.Wake,
 		VideoOnly: !p.playback.hasAudio, OnKeys: p.handleKeys,
@@ -197,7 +197,7 @@ func (p *whepPlayer) handleNetworkChange(now time.Time) {
 	}
 	p.requests.reset()
 	p.silenceDeadline = now.Add(whepSilenceTimeout)
-	index := p.beginAttempt(now, record.AttemptRestart, p.path.Remote)
+	index := p.beginAttempt(now, record.AttemptRestart, p.path.Remote, false)
 	var local, remote peer.Credentials
 	p.requests.start(func(ctx context.Context, _ *http.Client) (err error) {
 		local, remote, err = client.SignalICERestart(ctx)

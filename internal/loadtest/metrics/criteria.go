@@ -54,7 +54,7 @@ func (s *Set) EvaluateCriterion(criterion scenario.Criterion, client string) Cri
 // hasRecoveredWithoutResumes reports whether filter selects affected viewers, none of whom reconnected
 // or was stranded, and no admitted resume was excluded from resume_round_trips.
 func (s *Set) hasRecoveredWithoutResumes(filter scenario.Filter) bool {
-	for _, metric := range []string{"reconnect_pct", "stranded_pct"} {
+	for _, metric := range []string{"undeclined_reconnect_pct", "stranded_pct"} {
 		if value, hasValue := s.GetStatistics(metric, filter)["value"]; !hasValue || value != 0 {
 			return false
 		}

@@ -176,12 +176,13 @@ func TestHandshakesCountOncePerAffectedViewer(t *testing.T) {
 	f.checkStat("needless_resumes_per_viewer_hour", "value", 3600.0/200)
 }
 
-func TestOnlyADeclinedResumeIsNoReconnect(t *testing.T) {
+func TestDeclinedResumeCountsOnlyAsAReconnect(t *testing.T) {
 	f := newFixture(t)
 	for _, status := range []control.Status{control.StatusPathChanged, control.StatusSpent} {
 		f.addViewer(-5).addDisruption(scenario.RelayPause, 10, 10).addAttempt(record.AttemptResume, 10.2, record.Rejected).Status = status
 	}
-	f.checkStat("reconnect_pct", "value", 50)
+	f.checkStat("reconnect_pct", "value", 100)
+	f.checkStat("undeclined_reconnect_pct", "value", 50)
 }
 
 func TestUnansweredAttempts(t *testing.T) {

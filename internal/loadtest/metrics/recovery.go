@@ -137,15 +137,15 @@ func (c *collector) addIncidentSamples(viewer *record.Viewer, current *incident)
 	if admission == nil || admission.AnswerTime > current.Start && !isHostSilence(current.Disruption) {
 		return
 	}
-	var hasReconnected, hasFullHandshake bool
+	var hasReconnected, hasUndeclinedAttempt, hasFullHandshake bool
 	for _, attempt := range tap.Attempts {
-		// A conditional resume that was declined has spent no ticket and done no handshake, like a probe.
-		isProbe := attempt.Kind == record.AttemptResume && attempt.Status == control.StatusPathChanged
-		if attempt.Kind != record.AttemptRestart && !isProbe && attempt.StartTime > admission.AnswerTime && current.explainsMoment(attempt.StartTime) {
+		if attempt.Kind != record.AttemptRestart && attempt.StartTime > admission.AnswerTime && current.explainsMoment(attempt.StartTime) {
 			hasReconnected = true
+			hasUndeclinedAttempt = hasUndeclinedAttempt || attempt.Kind != record.AttemptResume || attempt.Status != control.StatusPathChanged
 			hasFullHandshake = hasFullHandshake || attempt.Kind == record.AttemptJoin && attempt.FirstReplyTime != record.Never
 		}
 	}
 	c.addShare("reconnect_pct", current.labels, hasReconnected)
+	c.addShare("undeclined_reconnect_pct", current.labels, hasUndeclinedAttempt)
 	c.addShare("full_handshake_pct", current.labels, hasFullHandshake)
 }

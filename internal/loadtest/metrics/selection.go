@@ -7,10 +7,11 @@ import (
 
 // reducers derive a metric's samples from the observations that passed the filter.
 var reducers = map[string]func([]sample) []sample{
-	"full_handshake_pct": keepWorstPerViewer,
-	"reconnect_pct":      keepWorstPerViewer,
-	"stranded_pct":       keepWorstPerViewer,
-	"owner_disrupted":    keepWorstPerViewer,
+	"full_handshake_pct":       keepWorstPerViewer,
+	"reconnect_pct":            keepWorstPerViewer,
+	"undeclined_reconnect_pct": keepWorstPerViewer,
+	"stranded_pct":             keepWorstPerViewer,
+	"owner_disrupted":          keepWorstPerViewer,
 }
 
 // sampler measures one tap's watch time within any window.

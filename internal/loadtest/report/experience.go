@@ -30,6 +30,7 @@ var eventColumns = []column{
 	{"resettled p50 ms", "resettled_ms", "p50"},
 	{"p95", "resettled_ms", "p95"},
 	{"reconnected %", "reconnect_pct", "value"},
+	{"undeclined %", "undeclined_reconnect_pct", "value"},
 	{"bottleneck load p95", "bottleneck_load_ratio", "p95"},
 }
 
