@@ -179,7 +179,8 @@ func (r *offerRace) recordResult(result offerResult) (isFinal bool) {
 	if isRefusal || r.reportedErr == nil { // A gateway's own answer says more than another's silence.
 		r.reportedErr = result.err
 	}
-	return result.err == nil || isRefusal && !isTemporary(refusal)
+	// A proxy's own refusal has no region, and a gateway answers 404 only to a wrong path.
+	return result.err == nil || isRefusal && !isTemporary(refusal) && refusal.Region != "" && refusal.Status != http.StatusNotFound
 }
 
 // isTemporary reports whether a later request, or another gateway, can succeed.

@@ -54,6 +54,11 @@ func (g *fakeGateways) RoundTrip(request *http.Request) (*http.Response, error) 
 	response := httptest.NewRecorder()
 	response.Header().Set(signaling.RegionHeader, fields[1])
 	switch {
+	case behavior == "proxy": // No gateway is behind it.
+		response.Header().Del(signaling.RegionHeader)
+		response.WriteHeader(http.StatusUnauthorized)
+	case behavior == "wrongpath":
+		response.WriteHeader(http.StatusNotFound)
 	case !isOffer:
 		response.WriteHeader(http.StatusNoContent)
 	case behavior == "full":
@@ -86,6 +91,10 @@ func TestOfferMovesOnUntilAGatewayDecides(t *testing.T) {
 		"one overloaded gateway": {gateways: "full.eu ok.eu", expectedIndexes: []int{0, 1}, maxMillis: 170},
 		"the publisher's outage": {gateways: "ok.eu ok.us", outageDuration: 300 * time.Millisecond, expectedIndexes: []int{0}, maxMillis: 520},
 		"unreachable relays":     {gateways: "ok.eu ok.eu ok.us", state: failoverState{avoidedRegions: []string{"eu"}}, expectedIndexes: []int{2}, maxMillis: 120},
+		"wrong fallbacks":        {gateways: "closed.eu proxy.us wrongpath.us ok.ap", expectedIndexes: []int{3}, maxMillis: 120},
+		"a first proxy":          {gateways: "proxy.eu ok.us", expectedIndexes: []int{0, 1}, maxMillis: 170},
+		"a wrong first path":     {gateways: "wrongpath.eu ok.us", expectedIndexes: []int{0, 1}, maxMillis: 170},
+		"only wrong paths":       {gateways: "wrongpath.eu wrongpath.us", expectedStatus: http.StatusNotFound, expectedIndexes: []int{0}, maxMillis: 120},
 		"only the relays are dead": {
 			gateways: "deadrelays.eu deadrelays.eu deadrelays.eu ok.us", state: failoverState{isReconnection: true}, hasEarlyProbes: true,
 			expectedIndexes: []int{0, 3}, maxMillis: 810,

@@ -90,6 +90,9 @@ func (r *probeRound) sendProbe(endpointURL string) (region string, err error) {
 	if response.StatusCode >= http.StatusInternalServerError { // A load balancer has no gateway.
 		return "", fmt.Errorf("GET %s: %w", request.URL.Redacted(), &signaling.StatusError{Status: response.StatusCode})
 	}
+	if response.StatusCode/100 != 2 { // It is no StatusError, because it says nothing about the publisher's token.
+		return "", fmt.Errorf("GET %s: status %d, expected a WHIP endpoint", request.URL.Redacted(), response.StatusCode)
+	}
 	return response.Header.Get(signaling.RegionHeader), nil
 }
 

@@ -67,6 +67,7 @@ type StatusError struct {
 	Status     int
 	Message    string
 	RetryAfter time.Duration // Zero if the header is absent.
+	Region     string        // The value of RegionHeader, which is empty unless a liverelay gateway has answered.
 }
 
 func (e *StatusError) Error() string {
@@ -205,7 +206,10 @@ func (s *Session) sendRequest(ctx context.Context, method, requestURL string, he
 	content, err := io.ReadAll(io.LimitReader(response.Body, MaxSDPSize+1))
 	if err == nil && response.StatusCode/100 != 2 {
 		seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16)
-		err = &StatusError{response.StatusCode, strings.TrimSpace(string(content)), time.Duration(seconds) * time.Second}
+		err = &StatusError{
+			Status: response.StatusCode, Message: strings.TrimSpace(string(content)),
+			RetryAfter: time.Duration(seconds) * time.Second, Region: response.Header.Get(RegionHeader),
+		}
 	}
 	if err != nil {
 		return nil, "", fmt.Errorf("%s %s: %w", method, request.URL.Redacted(), err)
