@@ -14,7 +14,7 @@ const gatewayListScript = `(async () => {
 		if (behavior === "dead" || (behavior === "deadrelays" && !isProbe)) await new Promise(() => {});
 		const relays = behavior === "norelays" ? [] : [{ id: "1", addresses: [] }];
 		const pass = { version: 1, show: "show", region, pass: "", secret: "AAAA", lifetime_s: 600, relays };
-		const status = isProbe ? 200 : ({ full: 503, forbidden: 403 }[behavior] ?? 200);
+		const status = behavior === "wrongpath" ? 404 : isProbe ? 200 : ({ full: 503, forbidden: 403 }[behavior] ?? 200);
 		return { ok: status === 200, status, headers: new Headers({ "Liverelay-Region": region }), text: async () => JSON.stringify(pass) };
 	};
 	// It asks twice for a pass, and returns the indexes of the gateways that were asked, and each result.
@@ -42,6 +42,8 @@ func TestBrowserAsksOnlyTheGatewaysThatItNeeds(t *testing.T) {
 		`"full-eu full-eu ok-us"`:                    "0 2 us 2 us",
 		`"norelays-eu norelays-eu ok-us"`:            "0 2 us 2 us",
 		`"deadrelays-eu deadrelays-eu ok-us"`:        "0 2 us 2 us",
+		`"closed-eu wrongpath-us ok-ap"`:             "0 2 ap 2 ap",
+		`"wrongpath-eu ok-us"`:                       "0 1 us 1 us",
 		`"full-eu ok-eu"`:                            "0 1 eu 1 eu",
 		`"full-eu closed-us"`:                        "0 none 0 none",
 		`"ok-eu ok-us", 1 /* A network change. */`:   "0 0 eu 0 eu",

@@ -132,3 +132,18 @@ func TestPlayerSkipsToALowerDelay(t *testing.T) {
 	requireNoError(t, err)
 	t.Logf("the picture was below 500 ms after %.0f ms", elapsedMs)
 }
+
+func TestPaddingGivesAnElementNoSizeOfItsOwn(t *testing.T) {
+	t.Parallel()
+	page := openPlayerPage(t)
+	requireNoError(t, page.Run(`(async () => {
+		const { RenditionLimiter } = await import("/assets/rendition-limits.js");
+		for (const sheet of document.styleSheets) sheet.disabled = true;
+		window.measureDisplaySize = (style) => {
+			const video = document.body.appendChild(document.createElement("video"));
+			video.style = style;
+			return new RenditionLimiter(video, true).measureLimits().display_size;
+		};
+	})()`))
+	page.requireValue(`["", "padding: 4px", "padding: 0.3px 1em", "width: 400px", "width: 400px; padding: 4px"].map(measureDisplaySize)`, "0,0,0,400,408")
+}

@@ -183,6 +183,16 @@ export abstract class Client<Options extends ClientOptions> {
     return gateway.buildUrl(`shows/${encodeURIComponent(this.options.show)}/${endpoint}`);
   }
 
+  /** Sends the session's requests to a gateway of its region that answers. Without one, only those requests fail. */
+  protected async updateGateway(connection: Connection): Promise<void> {
+    if (!connection.region) return;
+    const gateway = await this.gateways.findGateway(connection.region).catch(() => undefined);
+    if (!gateway || gateway === connection.gateway) return;
+    connection.gateway = gateway;
+    connection.resource!.url = new URL(`${this.buildShowUrl(gateway, this.protocol)}/${connection.name}`);
+    if (connection.prepareReport) void connection.sendReport(); // The relay may lack the latest limits.
+  }
+
   protected getToken(): Promise<string> {
     return this.#tokens.getToken();
   }
@@ -286,6 +296,9 @@ export abstract class Client<Options extends ClientOptions> {
       try {
         const connection = await this.openConnection(attempt.signal);
         if (attempt.signal.aborted) return void connection.close();
+        connection.onGatewayFailure = () => {
+          if (connection === this.connection && !this.#attempt) void this.updateGateway(connection);
+        };
         this.adoptConnection(connection);
         void this.#deletePrevious(this.connection ?? this.#closedConnection);
         this.#closedConnection = undefined;

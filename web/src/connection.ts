@@ -100,6 +100,10 @@ export abstract class Connection {
   resource?: Resource;
   /** The gateway of `resource`. */
   gateway?: Gateway;
+  /** Any gateway of this region serves the session's requests. */
+  region?: string;
+  /** Runs when one of those requests has got no answer. */
+  onGatewayFailure?: () => void;
   /** True once a DELETE has got an answer from the relay, or from a gateway that no longer knows the relay. */
   isDeleted = false;
   #isClosed = false;
@@ -197,7 +201,7 @@ export abstract class Connection {
       confirm?.();
       this.isDeleted ||= method === "DELETE";
     } catch (error) {
-      if (!(error instanceof StatusError)) return undefined;
+      if (!(error instanceof StatusError)) return void this.onGatewayFailure?.();
       this.isDeleted ||= method === "DELETE" && isFinalError(error);
       if (error.status === 410) return error;
       // A relay also takes the report of a session that it has just closed.

@@ -3,7 +3,7 @@
 import { fetchWithTimeout } from "./compatibility.js";
 import { StatusError, isFinalError, sleep } from "./connection.js";
 
-const REGION_HEADER = "Liverelay-Region";
+export const REGION_HEADER = "Liverelay-Region";
 /** How long the preferred gateway has for a request before all are probed. */
 const PROBE_DELAY_MS = 400;
 /** Covers TCP, TLS and the request on a round trip of 1 s, and one retransmission. */
@@ -35,8 +35,8 @@ export class Gateway {
   /** Sends no token, and so needs no CORS preflight. It rejects unless the gateway answers. */
   async sendProbe(): Promise<void> {
     const response = await fetchWithTimeout(this.buildUrl("time"), {}, PROBE_TIMEOUT_MS);
-    const text = await response.text();
-    if (response.status >= 500) throw new StatusError(response.status, text);
+    await response.text();
+    if (!response.ok) throw new Error(`the probe of ${this.baseUrl} has status ${response.status}, expected 200`);
     this.region = response.headers.get(REGION_HEADER) ?? undefined;
   }
 }
@@ -116,11 +116,11 @@ export class GatewayList {
     this.#failureTimes.set(gateway.region ?? gateway, performance.now());
   }
 
-  /** Resolves to a gateway of `region`. */
+  /** Resolves to a gateway of `region` that answers, or to the only one. */
   findGateway(region: string): Promise<Gateway> {
     return this.send(async (gateway) => {
       if (this.#gateways.length === 1) return gateway;
-      if (!gateway.region) await gateway.sendProbe();
+      if ((gateway.region ?? region) === region) await gateway.sendProbe();
       if (gateway.region !== region) throw new StatusError(503, `the gateway is not in the region ${region}`);
       return gateway;
     });
@@ -153,7 +153,8 @@ export class GatewayList {
       const handleError = (error: unknown) => {
         attempt.state = error instanceof StatusError ? "refused" : "unreachable";
         if (attempt.state === "refused" || !reportedError) reportedError = error; // An answer says more than silence.
-        if (isFinalError(error)) outcome ??= response;
+        const isWrongPath = error instanceof StatusError && error.status === 404;
+        if (isFinalError(error) && !isWrongPath) outcome ??= response;
       };
       void response.then(handleResult, handleError).then(() => wake());
     };

@@ -1,7 +1,7 @@
 /** A viewer's session that starts without an HTTP exchange. */
 
 import { Connection, enableStereo } from "./connection.js";
-import type { Gateway, GatewayList } from "./gateways.js";
+import type { Gateway } from "./gateways.js";
 import { type BrowserProfile, type StartMode, createCredentials, formatCandidates, formatOffer } from "./pass-offer.js";
 import type { Pass, Relay } from "./pass-store.js";
 
@@ -15,8 +15,8 @@ export interface PassJoin {
   start: StartMode;
   /** The time since the player's first session began. It is undefined for that session. */
   ageMs?: number;
-  /** Returns the show's WHEP endpoint, below which the session can be deleted. */
-  buildEndpoint: (gateway: Gateway) => URL;
+  /** The show's WHEP endpoint at `gateway`, below which the session can be deleted. */
+  endpoint: URL;
   gateway: Gateway;
 }
 
@@ -27,22 +27,21 @@ export class PassConnection extends Connection {
     super({ ...configuration, certificates: [join.browser.certificate] });
     this.#join = join;
     this.gateway = join.gateway;
+    this.region = join.pass.region;
   }
 
   override async connect(): Promise<void> {
-    const { pass, relay, browser, start, ageMs, buildEndpoint, gateway } = this.#join;
+    const { pass, relay, browser, start, ageMs, endpoint } = this.#join;
     const credentials = await createCredentials(pass, browser, start, ageMs, this.limits);
-    this.resource = { url: new URL(`${buildEndpoint(gateway)}/${relay.id}-${credentials.sessionKey}`), token: credentials.password };
+    this.resource = { url: new URL(`${endpoint}/${relay.id}-${credentials.sessionKey}`), token: credentials.password };
     const sdp = formatOffer(pass, browser, credentials, relay.addresses);
     await this.peer.setRemoteDescription({ type: "offer", sdp });
     await this.peer.setLocalDescription(enableStereo(await this.peer.createAnswer()));
   }
 
-  /** Sends the session's requests to a gateway of the pass's region, which the app's own pass does not name. */
-  async findGateway(gateways: GatewayList): Promise<void> {
-    const { pass, buildEndpoint } = this.#join;
-    this.gateway = pass.gateway ??= await gateways.findGateway(pass.region);
-    this.resource!.url = new URL(`${buildEndpoint(this.gateway)}/${this.name}`);
+  /** False for the app's own pass, which names no gateway. */
+  get hasIssuingGateway(): boolean {
+    return this.#join.pass.gateway !== undefined;
   }
 
   /** TCP comes later than UDP, because the session stays on the path of the first check that arrives. */

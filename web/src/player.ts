@@ -207,9 +207,8 @@ export class Player extends Client<PlayerOptions> {
     this.#presentation.setPeer(connection.peer, this.#frames.getPeerIndex(connection.peer));
     connection.beforeClose = () => this.#output.detachPeer(connection.peer);
     this.#reporter.attachConnection(connection);
-    // Without a gateway of its region, the session plays and only its reports fail.
-    if (connection instanceof PassConnection) connection.findGateway(this.gateways).catch(() => {});
-    else this.#passes.discardOtherPass(connection.gateway!);
+    if (!(connection instanceof PassConnection)) this.#passes.discardOtherPass(connection.gateway!);
+    else if (!connection.hasIssuingGateway) void this.updateGateway(connection);
     // After any other way to connect, the pass is missing or may name a relay that has failed.
     const isPassCurrent = this.state === "connecting" && connection instanceof PassConnection;
     this.#passes.scheduleRenewal(isPassCurrent ? undefined : FIRST_RENEWAL_DELAY_MS);
@@ -285,8 +284,8 @@ export class Player extends Client<PlayerOptions> {
     if (!pass || !browser) return this.#postOffer(signal);
     const relay = this.#passes.pickRelay(pass);
     const { ageMs } = this.#reporter;
-    const buildEndpoint = (gateway: Gateway) => this.buildShowUrl(gateway, "whep");
-    const join = { pass, relay, browser, start, ageMs, buildEndpoint, gateway: pass.gateway ?? this.gateways.preferred };
+    const gateway = pass.gateway ?? this.gateways.preferred;
+    const join = { pass, relay, browser, start, ageMs, gateway, endpoint: this.buildShowUrl(gateway, "whep") };
     const direct = new PassConnection(join, this.#frames.peerConfiguration);
     direct.limits = this.#limiter.measureLimits();
     this.#preparePeer(direct.peer);

@@ -1,7 +1,7 @@
 /** Gets a show's cues for its publisher, which receives no media, by long polling. */
 
 import { callApp } from "./compatibility.js";
-import { type Connection, sendRequest, sleep } from "./connection.js";
+import { type Connection, StatusError, sendRequest, sleep } from "./connection.js";
 import { type Cue, CueFilter } from "./cues.js";
 import type { CueMessage } from "./frame-reader.js";
 import type { RelayClock } from "./relay-clock.js";
@@ -28,10 +28,10 @@ export class PublisherCues {
 
   /** Polls the session of `connection` until that closes. */
   async pollSession(connection: Connection): Promise<void> {
-    const { url, token } = connection.resource!;
     const isOpen = () => connection.peer.signalingState !== "closed";
     for (let nextIndex = 0; isOpen(); ) {
       try {
+        const { url, token } = connection.resource!;
         const resource = { url: new URL(`${url}/cues?after=${nextIndex}`), token };
         const list: CueList = await (await sendRequest("GET", resource, {}, undefined, POLL_TIMEOUT_MS)).json();
         const arrivalTime = performance.now();
@@ -42,7 +42,8 @@ export class PublisherCues {
           const buildCue = this.#filter.admitMessage({ ...message, after: undefined }, message.time_ms!, arrivalTime);
           if (buildCue) callApp(this.onCue, buildCue());
         }
-      } catch {
+      } catch (error) {
+        if (!(error instanceof StatusError)) connection.onGatewayFailure?.();
         await sleep(RETRY_DELAY_MS * (0.5 + Math.random())); // The publisher reports a lasting failure as that of its session.
       }
     }

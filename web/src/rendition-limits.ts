@@ -9,6 +9,9 @@ const DEFAULT_ELEMENT_SIZE = [300, 150];
 /** A join with a pass has 16 bits for the size, and for the bitrate in kbit/s. */
 const MAX_FIELD_VALUE = 0xffff;
 
+/** Takes computed CSS lengths, which are empty for an element outside the document. */
+const sumLengths = (...lengths: string[]) => lengths.reduce((sum, length) => sum + (parseFloat(length) || 0), 0);
+
 export class RenditionLimiter {
   #limits: RenditionLimits = { max_bitrate: 0, display_size: 0 };
   /** The latest size of the element that was not that of its picture. */
@@ -43,11 +46,15 @@ export class RenditionLimiter {
     if (videoWidth === 0 && this.#hasHadPicture) return this.#limits.display_size; // The session changes.
     this.#hasHadPicture = videoWidth > 0;
     // An element without a style has the size of its picture, and would keep a small rendition for good.
+    const { objectFit, paddingLeft, paddingRight, paddingTop, paddingBottom } = getComputedStyle(video);
+    const [pictureWidth, pictureHeight] = videoWidth > 0 ? [videoWidth, videoHeight] : DEFAULT_ELEMENT_SIZE;
+    const hasPictureSize = Math.abs(pictureWidth + sumLengths(paddingLeft, paddingRight) - clientWidth) < 1 &&
+      Math.abs(pictureHeight + sumLengths(paddingTop, paddingBottom) - clientHeight) < 1;
     const size = String([clientWidth, clientHeight]);
-    if (size !== String(videoWidth > 0 ? [videoWidth, videoHeight] : DEFAULT_ELEMENT_SIZE)) this.#styledSize = size;
+    if (!hasPictureSize) this.#styledSize = size;
     if (size !== this.#styledSize) return 0;
     const { width, height } = video.getBoundingClientRect(); // It includes transforms.
-    const pickScale = getComputedStyle(video).objectFit === "contain" ? Math.min : Math.max;
+    const pickScale = objectFit === "contain" ? Math.min : Math.max;
     const longerSide = videoWidth > 0 ? pickScale(width / videoWidth, height / videoHeight) * Math.max(videoWidth, videoHeight) : Math.max(width, height);
     return Math.min(Math.round(longerSide * devicePixelRatio), MAX_FIELD_VALUE);
   }

@@ -2,7 +2,7 @@
 
 import { requireCodecs } from "./compatibility.js";
 import { Connection, type Resource, enableStereo, sendRequest } from "./connection.js";
-import type { Gateway, GatewayList } from "./gateways.js";
+import { type Gateway, type GatewayList, REGION_HEADER } from "./gateways.js";
 
 /**
  * A relay must answer an ICE check within MIN_ICE_TIMEOUT_MS or ICE_ROUND_TRIPS, whichever is longer. The round
@@ -49,6 +49,7 @@ export class SignaledConnection extends Connection {
     this.admission = response.headers.get(ADMISSION_HEADER);
     this.reconnectValue = response.headers.get(RECONNECT_HEADER);
     [this.gateway, this.resource] = [gateway, resource];
+    this.region = response.headers.get(REGION_HEADER) ?? undefined;
     this.#answer = this.convertAnswer(answer, sdp);
     this.#signalingTimeMs = performance.now() - startTime;
   }

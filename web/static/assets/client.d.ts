@@ -67,6 +67,8 @@ export declare abstract class Client<Options extends ClientOptions> {
     getStatistics(): Promise<Statistics>;
     /** Returns the URL of one of the show's endpoints. */
     protected buildShowUrl(gateway: Gateway, endpoint: string): URL;
+    /** Sends the session's requests to a gateway of its region that answers. Without one, only those requests fail. */
+    protected updateGateway(connection: Connection): Promise<void>;
     protected getToken(): Promise<string>;
     /** Posts an offer, with `parameters` in the query, for a relay other than the previous one. */
     protected negotiate(parameters?: Record<string, string>, headers?: Record<string, string>): Promise<SignaledConnection>;

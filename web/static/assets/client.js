@@ -161,6 +161,18 @@ export class Client {
     buildShowUrl(gateway, endpoint) {
         return gateway.buildUrl(`shows/${encodeURIComponent(this.options.show)}/${endpoint}`);
     }
+    /** Sends the session's requests to a gateway of its region that answers. Without one, only those requests fail. */
+    async updateGateway(connection) {
+        if (!connection.region)
+            return;
+        const gateway = await this.gateways.findGateway(connection.region).catch(() => undefined);
+        if (!gateway || gateway === connection.gateway)
+            return;
+        connection.gateway = gateway;
+        connection.resource.url = new URL(`${this.buildShowUrl(gateway, this.protocol)}/${connection.name}`);
+        if (connection.prepareReport)
+            void connection.sendReport(); // The relay may lack the latest limits.
+    }
     getToken() {
         return __classPrivateFieldGet(this, _Client_tokens, "f").getToken();
     }
@@ -274,6 +286,10 @@ async function _Client_replaceConnection(isSessionShort = false) {
             const connection = await this.openConnection(attempt.signal);
             if (attempt.signal.aborted)
                 return void connection.close();
+            connection.onGatewayFailure = () => {
+                if (connection === this.connection && !__classPrivateFieldGet(this, _Client_attempt, "f"))
+                    void this.updateGateway(connection);
+            };
             this.adoptConnection(connection);
             void __classPrivateFieldGet(this, _Client_instances, "m", _Client_deletePrevious).call(this, (_a = this.connection) !== null && _a !== void 0 ? _a : __classPrivateFieldGet(this, _Client_closedConnection, "f"));
             __classPrivateFieldSet(this, _Client_closedConnection, undefined, "f");

@@ -61,6 +61,10 @@ export declare abstract class Connection {
     resource?: Resource;
     /** The gateway of `resource`. */
     gateway?: Gateway;
+    /** Any gateway of this region serves the session's requests. */
+    region?: string;
+    /** Runs when one of those requests has got no answer. */
+    onGatewayFailure?: () => void;
     /** True once a DELETE has got an answer from the relay, or from a gateway that no longer knows the relay. */
     isDeleted: boolean;
     constructor(configuration?: RTCConfiguration);

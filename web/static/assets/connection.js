@@ -146,11 +146,11 @@ export class Connection {
      * failures, because the next report repeats the totals.
      */
     async sendReport(method = "POST") {
-        var _a;
-        var _b;
+        var _a, _b;
+        var _c;
         if (!this.resource || (__classPrivateFieldGet(this, _Connection_isClosed, "f") && method === "POST"))
             return undefined;
-        const { report, confirm } = (_b = (_a = this.prepareReport) === null || _a === void 0 ? void 0 : _a.call(this)) !== null && _b !== void 0 ? _b : {};
+        const { report, confirm } = (_c = (_a = this.prepareReport) === null || _a === void 0 ? void 0 : _a.call(this)) !== null && _c !== void 0 ? _c : {};
         try {
             const headers = report && { "Content-Type": "application/json" };
             await sendRequest(method, this.resource, headers, JSON.stringify(report));
@@ -159,7 +159,7 @@ export class Connection {
         }
         catch (error) {
             if (!(error instanceof StatusError))
-                return undefined;
+                return void ((_b = this.onGatewayFailure) === null || _b === void 0 ? void 0 : _b.call(this));
             this.isDeleted || (this.isDeleted = method === "DELETE" && isFinalError(error));
             if (error.status === 410)
                 return error;

@@ -1,4 +1,5 @@
 /** Sends a request to the best of the app's gateways that works. journal/gateway-failover.md has the reasons. */
+export declare const REGION_HEADER = "Liverelay-Region";
 export declare class Gateway {
     readonly baseUrl: string;
     /** Known once it has answered a probe, which `GatewayList.startProbes` sends. */
@@ -21,7 +22,7 @@ export declare class GatewayList {
     isLost(gateway: Gateway): boolean;
     /** Tries the region of `gateway` last, because its relays do not work. */
     avoidRegion(gateway: Gateway): void;
-    /** Resolves to a gateway of `region`. */
+    /** Resolves to a gateway of `region` that answers, or to the only one. */
     findGateway(region: string): Promise<Gateway>;
     /**
      * Calls `request` for the preferred gateway, and for the next whenever the one before has failed or is late. It settles

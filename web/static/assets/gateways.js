@@ -13,7 +13,7 @@ var __classPrivateFieldSet = (this && this.__classPrivateFieldSet) || function (
 var _ProbeRound_failures, _GatewayList_instances, _GatewayList_gateways, _GatewayList_failureTimes, _GatewayList_probes, _GatewayList_getRecentProbes, _GatewayList_sortGateways;
 import { fetchWithTimeout } from "./compatibility.js";
 import { StatusError, isFinalError, sleep } from "./connection.js";
-const REGION_HEADER = "Liverelay-Region";
+export const REGION_HEADER = "Liverelay-Region";
 /** How long the preferred gateway has for a request before all are probed. */
 const PROBE_DELAY_MS = 400;
 /** Covers TCP, TLS and the request on a round trip of 1 s, and one retransmission. */
@@ -42,9 +42,9 @@ export class Gateway {
     async sendProbe() {
         var _a;
         const response = await fetchWithTimeout(this.buildUrl("time"), {}, PROBE_TIMEOUT_MS);
-        const text = await response.text();
-        if (response.status >= 500)
-            throw new StatusError(response.status, text);
+        await response.text();
+        if (!response.ok)
+            throw new Error(`the probe of ${this.baseUrl} has status ${response.status}, expected 200`);
         this.region = (_a = response.headers.get(REGION_HEADER)) !== null && _a !== void 0 ? _a : undefined;
     }
 }
@@ -111,12 +111,13 @@ export class GatewayList {
         var _a;
         __classPrivateFieldGet(this, _GatewayList_failureTimes, "f").set((_a = gateway.region) !== null && _a !== void 0 ? _a : gateway, performance.now());
     }
-    /** Resolves to a gateway of `region`. */
+    /** Resolves to a gateway of `region` that answers, or to the only one. */
     findGateway(region) {
         return this.send(async (gateway) => {
+            var _a;
             if (__classPrivateFieldGet(this, _GatewayList_gateways, "f").length === 1)
                 return gateway;
-            if (!gateway.region)
+            if (((_a = gateway.region) !== null && _a !== void 0 ? _a : region) === region)
                 await gateway.sendProbe();
             if (gateway.region !== region)
                 throw new StatusError(503, `the gateway is not in the region ${region}`);
@@ -159,7 +160,8 @@ export class GatewayList {
                 attempt.state = error instanceof StatusError ? "refused" : "unreachable";
                 if (attempt.state === "refused" || !reportedError)
                     reportedError = error; // An answer says more than silence.
-                if (isFinalError(error))
+                const isWrongPath = error instanceof StatusError && error.status === 404;
+                if (isFinalError(error) && !isWrongPath)
                     outcome !== null && outcome !== void 0 ? outcome : (outcome = response);
             };
             void response.then(handleResult, handleError).then(() => wake());

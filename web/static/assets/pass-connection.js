@@ -21,21 +21,19 @@ export class PassConnection extends Connection {
         _PassConnection_join.set(this, void 0);
         __classPrivateFieldSet(this, _PassConnection_join, join, "f");
         this.gateway = join.gateway;
+        this.region = join.pass.region;
     }
     async connect() {
-        const { pass, relay, browser, start, ageMs, buildEndpoint, gateway } = __classPrivateFieldGet(this, _PassConnection_join, "f");
+        const { pass, relay, browser, start, ageMs, endpoint } = __classPrivateFieldGet(this, _PassConnection_join, "f");
         const credentials = await createCredentials(pass, browser, start, ageMs, this.limits);
-        this.resource = { url: new URL(`${buildEndpoint(gateway)}/${relay.id}-${credentials.sessionKey}`), token: credentials.password };
+        this.resource = { url: new URL(`${endpoint}/${relay.id}-${credentials.sessionKey}`), token: credentials.password };
         const sdp = formatOffer(pass, browser, credentials, relay.addresses);
         await this.peer.setRemoteDescription({ type: "offer", sdp });
         await this.peer.setLocalDescription(enableStereo(await this.peer.createAnswer()));
     }
-    /** Sends the session's requests to a gateway of the pass's region, which the app's own pass does not name. */
-    async findGateway(gateways) {
-        var _a;
-        const { pass, buildEndpoint } = __classPrivateFieldGet(this, _PassConnection_join, "f");
-        this.gateway = (_a = pass.gateway) !== null && _a !== void 0 ? _a : (pass.gateway = await gateways.findGateway(pass.region));
-        this.resource.url = new URL(`${buildEndpoint(this.gateway)}/${this.name}`);
+    /** False for the app's own pass, which names no gateway. */
+    get hasIssuingGateway() {
+        return __classPrivateFieldGet(this, _PassConnection_join, "f").pass.gateway !== undefined;
     }
     /** TCP comes later than UDP, because the session stays on the path of the first check that arrives. */
     async addTcpCandidates() {

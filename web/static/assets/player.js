@@ -189,11 +189,10 @@ export class Player extends Client {
         __classPrivateFieldGet(this, _Player_presentation, "f").setPeer(connection.peer, __classPrivateFieldGet(this, _Player_frames, "f").getPeerIndex(connection.peer));
         connection.beforeClose = () => __classPrivateFieldGet(this, _Player_output, "f").detachPeer(connection.peer);
         __classPrivateFieldGet(this, _Player_reporter, "f").attachConnection(connection);
-        // Without a gateway of its region, the session plays and only its reports fail.
-        if (connection instanceof PassConnection)
-            connection.findGateway(this.gateways).catch(() => { });
-        else
+        if (!(connection instanceof PassConnection))
             __classPrivateFieldGet(this, _Player_passes, "f").discardOtherPass(connection.gateway);
+        else if (!connection.hasIssuingGateway)
+            void this.updateGateway(connection);
         // After any other way to connect, the pass is missing or may name a relay that has failed.
         const isPassCurrent = this.state === "connecting" && connection instanceof PassConnection;
         __classPrivateFieldGet(this, _Player_passes, "f").scheduleRenewal(isPassCurrent ? undefined : FIRST_RENEWAL_DELAY_MS);
@@ -271,8 +270,8 @@ async function _Player_joinShow(start, signal) {
         return __classPrivateFieldGet(this, _Player_instances, "m", _Player_postOffer).call(this, signal);
     const relay = __classPrivateFieldGet(this, _Player_passes, "f").pickRelay(pass);
     const { ageMs } = __classPrivateFieldGet(this, _Player_reporter, "f");
-    const buildEndpoint = (gateway) => this.buildShowUrl(gateway, "whep");
-    const join = { pass, relay, browser, start, ageMs, buildEndpoint, gateway: (_a = pass.gateway) !== null && _a !== void 0 ? _a : this.gateways.preferred };
+    const gateway = (_a = pass.gateway) !== null && _a !== void 0 ? _a : this.gateways.preferred;
+    const join = { pass, relay, browser, start, ageMs, gateway, endpoint: this.buildShowUrl(gateway, "whep") };
     const direct = new PassConnection(join, __classPrivateFieldGet(this, _Player_frames, "f").peerConfiguration);
     direct.limits = __classPrivateFieldGet(this, _Player_limiter, "f").measureLimits();
     __classPrivateFieldGet(this, _Player_instances, "m", _Player_preparePeer).call(this, direct.peer);

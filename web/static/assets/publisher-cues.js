@@ -12,7 +12,7 @@ var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (
 };
 var _PublisherCues_filter;
 import { callApp } from "./compatibility.js";
-import { sendRequest, sleep } from "./connection.js";
+import { StatusError, sendRequest, sleep } from "./connection.js";
 import { CueFilter } from "./cues.js";
 /** A relay answers within 10 s. */
 const POLL_TIMEOUT_MS = 15000;
@@ -26,10 +26,11 @@ export class PublisherCues {
     }
     /** Polls the session of `connection` until that closes. */
     async pollSession(connection) {
-        const { url, token } = connection.resource;
+        var _a;
         const isOpen = () => connection.peer.signalingState !== "closed";
         for (let nextIndex = 0; isOpen();) {
             try {
+                const { url, token } = connection.resource;
                 const resource = { url: new URL(`${url}/cues?after=${nextIndex}`), token };
                 const list = await (await sendRequest("GET", resource, {}, undefined, POLL_TIMEOUT_MS)).json();
                 const arrivalTime = performance.now();
@@ -42,7 +43,9 @@ export class PublisherCues {
                         callApp(this.onCue, buildCue());
                 }
             }
-            catch {
+            catch (error) {
+                if (!(error instanceof StatusError))
+                    (_a = connection.onGatewayFailure) === null || _a === void 0 ? void 0 : _a.call(connection);
                 await sleep(RETRY_DELAY_MS * (0.5 + Math.random())); // The publisher reports a lasting failure as that of its session.
             }
         }

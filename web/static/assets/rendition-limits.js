@@ -17,6 +17,8 @@ const MIN_SIZE_CHANGE = 0.05;
 const DEFAULT_ELEMENT_SIZE = [300, 150];
 /** A join with a pass has 16 bits for the size, and for the bitrate in kbit/s. */
 const MAX_FIELD_VALUE = 0xffff;
+/** Takes computed CSS lengths, which are empty for an element outside the document. */
+const sumLengths = (...lengths) => lengths.reduce((sum, length) => sum + (parseFloat(length) || 0), 0);
 export class RenditionLimiter {
     constructor(video, followsSize) {
         _RenditionLimiter_instances.add(this);
@@ -53,13 +55,17 @@ _RenditionLimiter_limits = new WeakMap(), _RenditionLimiter_styledSize = new Wea
         return __classPrivateFieldGet(this, _RenditionLimiter_limits, "f").display_size; // The session changes.
     __classPrivateFieldSet(this, _RenditionLimiter_hasHadPicture, videoWidth > 0, "f");
     // An element without a style has the size of its picture, and would keep a small rendition for good.
+    const { objectFit, paddingLeft, paddingRight, paddingTop, paddingBottom } = getComputedStyle(video);
+    const [pictureWidth, pictureHeight] = videoWidth > 0 ? [videoWidth, videoHeight] : DEFAULT_ELEMENT_SIZE;
+    const hasPictureSize = Math.abs(pictureWidth + sumLengths(paddingLeft, paddingRight) - clientWidth) < 1 &&
+        Math.abs(pictureHeight + sumLengths(paddingTop, paddingBottom) - clientHeight) < 1;
     const size = String([clientWidth, clientHeight]);
-    if (size !== String(videoWidth > 0 ? [videoWidth, videoHeight] : DEFAULT_ELEMENT_SIZE))
+    if (!hasPictureSize)
         __classPrivateFieldSet(this, _RenditionLimiter_styledSize, size, "f");
     if (size !== __classPrivateFieldGet(this, _RenditionLimiter_styledSize, "f"))
         return 0;
     const { width, height } = video.getBoundingClientRect(); // It includes transforms.
-    const pickScale = getComputedStyle(video).objectFit === "contain" ? Math.min : Math.max;
+    const pickScale = objectFit === "contain" ? Math.min : Math.max;
     const longerSide = videoWidth > 0 ? pickScale(width / videoWidth, height / videoHeight) * Math.max(videoWidth, videoHeight) : Math.max(width, height);
     return Math.min(Math.round(longerSide * devicePixelRatio), MAX_FIELD_VALUE);
 };

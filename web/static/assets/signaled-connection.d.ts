@@ -1,6 +1,6 @@
 /** A session that starts with a WHIP or WHEP offer. */
 import { Connection, type Resource } from "./connection.js";
-import type { Gateway, GatewayList } from "./gateways.js";
+import { type Gateway, type GatewayList } from "./gateways.js";
 /** Lets a host reconnect with a token that has expired since. docs/publishing-reference.md describes it. */
 export declare const ADMISSION_HEADER = "Liverelay-Admission";
 export declare class SignaledConnection extends Connection {

@@ -13,6 +13,7 @@ var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (
 var _SignaledConnection_signalingTimeMs, _SignaledConnection_offer, _SignaledConnection_answer, _SignaledConnection_isRestarting;
 import { requireCodecs } from "./compatibility.js";
 import { Connection, enableStereo, sendRequest } from "./connection.js";
+import { REGION_HEADER } from "./gateways.js";
 /**
  * A relay must answer an ICE check within MIN_ICE_TIMEOUT_MS or ICE_ROUND_TRIPS, whichever is longer. The round
  * trips cover a TCP handshake, a check and one retransmission. Each timeout in a row doubles the next.
@@ -38,6 +39,7 @@ export class SignaledConnection extends Connection {
     }
     /** Exchanges the offer for an answer. No packet goes to the relay until `connect`. A failed call may be repeated. */
     async negotiate(gateways, buildEndpoint, extraHeaders) {
+        var _a;
         __classPrivateFieldSet(this, _SignaledConnection_offer, enableStereo(await this.peer.createOffer()), "f");
         const headers = { ...extraHeaders, "Content-Type": "application/sdp" };
         const { sdp = "" } = __classPrivateFieldGet(this, _SignaledConnection_offer, "f");
@@ -58,6 +60,7 @@ export class SignaledConnection extends Connection {
         this.admission = response.headers.get(ADMISSION_HEADER);
         this.reconnectValue = response.headers.get(RECONNECT_HEADER);
         [this.gateway, this.resource] = [gateway, resource];
+        this.region = (_a = response.headers.get(REGION_HEADER)) !== null && _a !== void 0 ? _a : undefined;
         __classPrivateFieldSet(this, _SignaledConnection_answer, this.convertAnswer(answer, sdp), "f");
         __classPrivateFieldSet(this, _SignaledConnection_signalingTimeMs, performance.now() - startTime, "f");
     }
