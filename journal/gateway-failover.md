@@ -26,7 +26,7 @@ The shipped pages get `regions[].gateways` as a module, which loads beside the o
 
 ## Measurements
 
-`host_recovery_ms` in `big-night.toml` at `cores32`, for the hosts of a dead zone and of a dead region together. The load tool adds no delay to HTTP, so a real host needs one round trip more.
+`host_recovery_ms` in `big-night.toml` at `cores32`, for the hosts of a dead zone and of a dead region together. The load tool then added no delay to HTTP, so a real host needs one round trip more.
 
 | | p50 | p95 | max |
 |---|---|---|---|

@@ -74,7 +74,7 @@ type Audience struct {
 	population         population
 	relaysByAddress    map[netip.AddrPort]*Relay
 	trust              *sdk.Trust
-	// passServers are those of the app's backend, by region. Their paths are not shaped.
+	// passServers are those of the app's backend, by region. Their paths have only the backbone's delay.
 	passServers [][]*hedge.Server[*passClient]
 	// certificate is the DTLS certificate of all WHEP viewers.
 	certificate *tls.Certificate
@@ -114,7 +114,8 @@ func New(options Options) (*Audience, error) {
 	for index, urls := range options.GatewayURLs {
 		for _, url := range urls {
 			a.passServers[index] = append(a.passServers[index], &hedge.Server[*passClient]{Target: &passClient{
-				address: strings.TrimPrefix(url, "https://"), tlsConfig: options.TLSConfig, slots: make(chan struct{}, backendConnectionCount),
+				address: strings.TrimPrefix(url, "https://"), region: index + 1, tlsConfig: options.TLSConfig,
+				slots: make(chan struct{}, backendConnectionCount),
 			}})
 		}
 	}

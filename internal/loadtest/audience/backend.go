@@ -36,6 +36,9 @@ func (a *Audience) fetchPass(
 	}
 	fetched, err := hedge.Call(context.Background(), a.orderPassServers(region),
 		func(_ context.Context, client *passClient) (fetched result, err error) {
+			if client.region != region {
+				time.Sleep(a.GetBackboneRTT(region, client.region)) // The backend keeps its connections open.
+			}
 			// An overloaded backend must not work for taps that have gone on without a pass.
 			select {
 			case client.slots <- struct{}{}:

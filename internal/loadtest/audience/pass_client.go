@@ -19,6 +19,7 @@ import (
 type passClient struct {
 	// address is the gateway's host and port.
 	address   string
+	region    int
 	tlsConfig *tls.Config
 	// slots has one item for each request in progress.
 	slots chan struct{}

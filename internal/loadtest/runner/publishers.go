@@ -3,7 +3,6 @@ package runner
 import (
 	"cmp"
 	"fmt"
-	"net/http"
 	"net/netip"
 	"slices"
 	"time"
@@ -90,13 +89,9 @@ func (e *execution) startHosts() error {
 	e.endTime = e.startTime.Add(scenario.FromSeconds(e.Scenario.DurationS))
 	e.clock.StartTime = e.startTime
 	e.tasks.Go(e.sampleWallClock)
-	common := host.Options{
-		HTTPClient:  &http.Client{Transport: &http.Transport{TLSClientConfig: e.service.TLSConfig, DisableKeepAlives: true}},
-		SharedClock: e.clock, EndTime: e.endTime,
-	}
 	ownCount := 0
 	for index, plan := range e.shows {
-		options := common
+		options := host.Options{HTTPClient: e.newHostHTTPClient(plan.region), SharedClock: e.clock, EndTime: e.endTime}
 		options.Show, options.Encoder, options.Random = plan.name, e.Scenario.FindEncoder(index+1), e.newRandom(streamHost, index)
 		options.LiveTime = liveTime.Add(time.Duration(options.Random.Int64N(int64(spread))))
 		if plan.machine == e.result.HostIndex {
