@@ -52,3 +52,12 @@ A run before that change, at a load average of 50, gave 1,744 and 3,625 for Chro
 - A region whose gateways answer while all its relays are silent costs the whole silence timeout, and 0.75 s for the gateway's answer. The gateway cannot answer sooner without
   refusing hosts in a burst of starts, when origins answer late.
 - The probes cannot tell a publisher's blocked UDP from relays that only it cannot reach. After three failed sessions it changes its region in both cases.
+
+## A browser's own outage
+
+A Chromium `Publisher` with one TLS gateway in each of two regions lost all its packets for a while, on loopback. It kept its region after 3.3, 3.5, 4.2 and 7 s, and changed it after 17 s.
+A new `Publisher` in the same page, 4 s later, also went to the other region. With two gateways in its region, one outage of 3.5 s moved it to the second. Each is one run.
+
+The likely cause, which no packet trace has confirmed: requests to the first gateway share an HTTP/2 connection whose retransmission timer has backed off, while the others get new connections.
+A page cannot replace that connection. Waiting for it would keep the host off air for up to the outage's length again, so the client takes the gateway that answers.
+`liverelay publish` opens new connections, and kept its region through outages of 0.5 to 6 s.
