@@ -52,7 +52,8 @@ func (f *fleet) findViewer(address netip.AddrPort) *fleetViewer {
 func (f *fleet) addViewer(home *fleetRegion) *fleetViewer {
 	index, now := len(f.viewers), f.Now()
 	v := &fleetViewer{
-		fleet: f, index: index, home: home, show: pickRandom(f.random, f.shows[0], f.shows[0], f.shows[1]),
+		answers: newAnswerTracker(),
+		fleet:   f, index: index, home: home, show: pickRandom(f.random, f.shows[0], f.shows[0], f.shows[1]),
 		address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(index >> 8), byte(index), 1}), 1),
 		pipe: link.NewPipe[udpio.Path](now, link.Parameters{
 			RTT: f.drawDuration(20*time.Millisecond, 110*time.Millisecond), Jitter: 5 * time.Millisecond,
@@ -129,7 +130,7 @@ func (v *fleetViewer) hasLeft() bool { return v.result != nil }
 func (v *fleetViewer) leave() {
 	if !v.hasLeft() {
 		v.device.Advance(v.Now())
-		v.answers.finishAttempts(v.Now())
+		v.answers.recordLeave(v.Now())
 		v.engine.Leave(v.Now(), &v.viewerOutbox)
 		v.result = new(v.scorer.Finish(sinceUnixEpoch(v.Now())))
 		v.runStep(v.Now())
@@ -138,6 +139,7 @@ func (v *fleetViewer) leave() {
 
 func (v *fleetViewer) sendDownlink(path udpio.Path, data []byte) {
 	if !v.hasLeft() {
+		v.answers.recordReply(v.Now(), data)
 		v.pipe.Send(v.Now(), link.Downlink, path, data)
 		v.wakeTime = transport.PickEarlier(v.wakeTime, v.pipe.GetNextDeliveryTime())
 	}
@@ -151,6 +153,7 @@ func (v *fleetViewer) runStep(now time.Time) {
 		if packet.Direction == link.Downlink {
 			v.engine.HandleDatagram(packet.DeliveryTime, packet.Address, packet.Data)
 		} else if receiver := v.findRelay(packet.Address.Remote).process; receiver != nil {
+			v.answers.recordDelivery(packet.DeliveryTime, packet.Data)
 			path := udpio.Path{Remote: v.address, TCP: packet.Address.TCP}
 			receiver.shardSocket.Deliver(udpio.Datagram{
 				Path: path, Data: packet.Data, ReceiveTime: packet.DeliveryTime,
