@@ -33,3 +33,9 @@ A refusal costs a read and a send, about 20 µs. A relay does not control how ma
 At 10%, the simulated relay has 0.036 cores for 800 viewers. That is about two answers per viewer-second without any media, feedback or relay link, and a viewer in a silence sends a restart and up to three probes per round.
 
 - **Tests.** `TestFleetAnswersEveryAttemptInADeepOverload`, at 20%, and `TestFleetAnswersEveryAttemptUnderLongPauses`.
+
+## One failure with a stricter check
+
+A canceled join at first excused all pending attempts of its viewer. It now excuses only itself, and a keyframe's hedge that has reached a relay needs a reply within 3 s.
+With that check, `TestFleetAnswersEveryAttemptInADeepOverload` failed in 1 of 30 runs, with 3 of 533 attempts. About 430 further runs, which traced each viewer's attempts, all passed.
+So the cause is unknown, as is whether the earlier check would have failed too. A seed does not determine a run. The test under long pauses passed all 78 runs.
