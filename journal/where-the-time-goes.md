@@ -163,3 +163,99 @@ On one 32-core VM, a relay that carries no show cost the same at 200 and at 4,00
 ## With zones, hedges and region failover, on 128 machines
 The questions for this cluster: does big-night hold at `fleet`, where 10 regions, 20,000 shows, 5,000 cues a second and the loss of a zone and a region meet? And do the hedges and the avoidance of slow relays
 shorten full-size's tail on machines that really are slow? One machine holds a twentieth of the first, and its relays all lose the same time.
+
+One run each of 322572a7, on 125 machines of 8 cores and 3 for the stores. **Both failed.** Two of big-night's generators ran out of file descriptors and left no result.
+
+### big-night at `fleet`, seed 1101
+It collapsed in two independent ways. The registry had no stable leader from the warm-up on ([registry-at-fleet-size](registry-at-fleet-size.md)). Media played for 20 s, with a first frame p99 of 936 ms,
+and broke down in all regions after the surge and the zone's loss ([fleet-collapse](fleet-collapse.md)). The same scenario passes at `cores32`, so neither shows on one machine.
+
+| Where the time goes, ms | all machines | under 15% steal |
+|---|---|---|
+| Machines; taps; viewers of dead relays | 126; 177597; 12946 | 113; 159441; 11042 |
+| Steal, %: half of the machines, 90%, last | 5.4, 15, 34 | 4.7, 10, 14 |
+| First frame: p50, p99 | 1887, never | 1846, never |
+| Its limit: p50, p99 | 123, 331 | 123, 331 |
+| A machine's own p99: half, 90%, last | never, never, never | never, never, never |
+| Its last first frame after the last tap: half, 90%, last | never, never, never | never, never, never |
+| Resume sent after a relay's death: p50, p99 | 1697, 16454 | 1696, 16454 |
+| Admitted: p50, p99 | 3166, 24939 | 3144, 24988 |
+| From sent to admitted, beyond the round trip: p50, p99 | 861, 17042 | 852, 17042 |
+| A machine's own p95 admission: half, 90%, last | 14644, 20445, 66121 | 14902, 20445, 66121 |
+| Viewers of dead relays who notice, % | 99 | 99 |
+| Cores: relays, gateways, stores; generator | 260, 48, 10.1; 179 | 237, 43.9, 10.1; 160 |
+| All nodes: cores; CPU-seconds | 318; 47697 | 291; 43704 |
+| Between regions, Mbit/s: media, control | 2824, 965 | 2596, 906 |
+| Media in a region, Mbit/s: between zones, within them | 422, 382 | 391, 358 |
+| Control traffic of a relay, kB/s: mean, highest | 647, 3977 | 645, 3977 |
+| Control traffic of a gateway, kB/s: mean, highest | 305, 1704 | 302, 1704 |
+| Control traffic of a store, kB/s: mean, highest | 796, 2281 | 796, 2281 |
+| Dropped gossip messages | 198250 | 190924 |
+
+| One first frame, mean ms | pass | round trip | jitter, queue, lost requests | keyframe and retries | total | never served % | cold show % | no pass % | redirected or refused % | most common link |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Typical (p45 to p55), all machines | 117 | 65 | 551 | 1175 | 1909 | 0.0 | 66 | 4.2 | 64 | cell_good 45% |
+| Slowest 1%, all machines | - | - | - | - | - | 100 | 90 | 5.7 | 63 | cell_good 45% |
+| Typical (p45 to p55), under 15% steal | 102 | 65 | 541 | 1160 | 1867 | 0.0 | 67 | 4.0 | 64 | cell_good 45% |
+| Slowest 1%, under 15% steal | - | - | - | - | - | 100 | 89 | 3.3 | 61 | cell_good 40% |
+
+| % of the cores | relays computing | relays in the kernel | gateways | stores | generator | other | stolen | idle | relay threads waiting | disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Joins (20 to 26 s), all machines | 12 | 5.6 | 3.5 | 0.0 | 16 | 18 | 9.7 | 36 | 55 | 25 |
+| Joins (20 to 26 s), all machines without relays | 0.0 | 0.0 | 0.0 | 41 | 6.3 | 22 | 10 | 20 | 0.0 | 71 |
+| zone_kill (24 to 27 s), all machines | 13 | 6.1 | 5.5 | 0.0 | 19 | 18 | 7.9 | 30 | 89 | 20 |
+| zone_kill (24 to 27 s), all machines without relays | 0.0 | 0.0 | 0.0 | 40 | 6.0 | 22 | 8.9 | 23 | 0.0 | 72 |
+| region_kill (90 to 93 s), all machines | 20 | 6.1 | 7.2 | 0.0 | 22 | 21 | 6.3 | 18 | 162 | 14 |
+| region_kill (90 to 93 s), all machines without relays | 0.0 | 0.0 | 0.0 | 42 | 3.7 | 25 | 4.6 | 25 | 0.0 | 63 |
+| Steady (32 to 90 s), all machines | 23 | 8.4 | 6.1 | 0.0 | 20 | 21 | 6.5 | 15 | 190 | 19 |
+| Steady (32 to 90 s), all machines without relays | 0.0 | 0.0 | 0.0 | 44 | 4.0 | 24 | 6.9 | 21 | 0.0 | 65 |
+
+### full-size at `region`, seed 1102
+**This run does not compare with the baseline.** Each machine started its nodes as soon as its own big-night had ended, with the same keys, ports and region name, while other machines still ran the earlier nodes.
+The two fleets' member lists mixed. [large-region-regression](large-region-regression.md) separates what that explains. Give each queued scenario its own keys. No audit found a violation.
+
+| Where the time goes, ms | all machines | under 15% steal |
+|---|---|---|
+| Machines; taps; viewers of dead relays | 128; 149673; 13836 | 117; 136507; 13127 |
+| Steal, %: half of the machines, 90%, last | 4.6, 15, 26 | 4.0, 10, 15 |
+| First frame: p50, p99 | 110, 2359 | 110, 2327 |
+| Its limit: p50, p99 | 98, 413 | 98, 413 |
+| A machine's own p99: half, 90%, last | 457, 1348, never | 456, 1134, never |
+| Its last first frame after the last tap: half, 90%, last | 251, 1043, never | 248, 979, never |
+| Resume sent after a relay's death: p50, p99 | 165, 743 | 164, 751 |
+| Admitted: p50, p99 | 345, 944 | 344, 949 |
+| From sent to admitted, beyond the round trip: p50, p99 | 121, 274 | 121, 273 |
+| A machine's own p95 admission: half, 90%, last | 419, 545, 1438 | 425, 539, 1438 |
+| Viewers of dead relays who notice, % | 5.7 | 5.4 |
+| Cores: relays, gateways, stores; generator | 187, 14.9, 1.71; 209 | 171, 13.7, 1.71; 189 |
+| All nodes: cores; CPU-seconds | 204; 18368 | 187; 16790 |
+| Between regions, Mbit/s: media, control | 0, 0 | 0, 0 |
+| Media in a region, Mbit/s: between zones, within them | 0, 3031 | 0, 2738 |
+| Control traffic of a relay, kB/s: mean, highest | 736, 2291 | 746, 2291 |
+| Control traffic of a gateway, kB/s: mean, highest | 732, 1420 | 734, 1420 |
+| Control traffic of a store, kB/s: mean, highest | 222, 237 | 222, 237 |
+| Dropped gossip messages | 2289 | 2086 |
+
+| One first frame, mean ms | pass | round trip | jitter, queue, lost requests | keyframe and retries | total | never served % | cold show % | no pass % | redirected or refused % | most common link |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Typical (p45 to p55), all machines | 3.3 | 55 | 16 | 37 | 110 | 0.0 | 0.0 | 0.0 | 0.0 | cell_good 98% |
+| Slowest 1%, all machines | 26 | 78 | 103 | 2837 | 3044 | 4.3 | 0.0 | 0.0 | 28 | cell_good 42% |
+| Typical (p45 to p55), under 15% steal | 3.1 | 55 | 15 | 37 | 110 | 0.0 | 0.0 | 0.0 | 0.0 | cell_good 99% |
+| Slowest 1%, under 15% steal | 9.5 | 77 | 62 | 2679 | 2827 | 4.8 | 0.0 | 0.0 | 17 | cell_good 42% |
+
+| % of the cores | relays computing | relays in the kernel | gateways | stores | generator | other | stolen | idle | relay threads waiting | disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Joins (0 to 30 s), all machines | 12 | 9.0 | 2.8 | 0.0 | 16 | 8.0 | 8.2 | 45 | 39 | 0.0 |
+| Joins (0 to 30 s), all machines without relays | 0.0 | 0.0 | 0.0 | 9.9 | 3.9 | 15 | 8.8 | 62 | 0.0 | 37 |
+| relay_kill (50 to 53 s), all machines | 9.0 | 11 | 1.0 | 0.0 | 24 | 7.3 | 4.7 | 46 | 37 | 0.0 |
+| relay_kill (50 to 53 s), all machines without relays | 0.0 | 0.0 | 0.0 | 5.8 | 3.8 | 7.2 | 1.3 | 82 | 0.0 | 15 |
+| Steady (58 to 90 s), all machines | 7.3 | 9.3 | 0.6 | 0.0 | 23 | 6.8 | 5.2 | 51 | 21 | 0.0 |
+| Steady (58 to 90 s), all machines without relays | 0.0 | 0.0 | 0.0 | 5.6 | 3.9 | 5.2 | 3.9 | 81 | 0.0 | 3.9 |
+
+| Why the last were last | taps | first frame p99 | % of the slowest 1% | stolen % | idle % | relay threads waiting % | generator lag p99 | nodes hit by faults |
+|---|---|---|---|---|---|---|---|---|
+| machine 55 | 1194 | 5295 | 15 | 5.4 | 13 | 112 | 15.2 | 0 |
+| machine 20 | 1194 | 7020 | 12 | 15 | 43 | 80 | 148 | 1 |
+| machine 72 | 1197 | 7779 | 11 | 9.6 | 21 | 101 | 27.2 | 0 |
+| machine 101 | 1198 | 2728 | 9.0 | 4.9 | 28 | 87 | 9.75 | 0 |
+| machine 116 | 1198 | 5238 | 8.6 | 1.2 | 21 | 72 | 8.5 | 0 |
