@@ -10,6 +10,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/loadtest/emulator"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
+	"github.com/liverelay/liverelay/internal/loadtest/record"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -135,5 +136,32 @@ func TestSecondRoundTripIsUncertainOnlyAfterASocketDrop(t *testing.T) {
 			t.Errorf("exchange = %+v, expected 2 round trips and hasCaptureGap = %t", resume, overflowsSocket)
 		}
 		c.runOnWorker(func(now time.Time) { v.closeWhenSilent(now.Add(2 * lingerTime)) })
+	}
+}
+
+func TestProbeRepliesAtAReusedPortCountAgainstTheProbesSender(t *testing.T) {
+	c := startCaptureTest(t)
+	former, current := c.startViewer(), c.startViewer()
+	sendProbe := func(v *viewer, id byte) (source netip.AddrPort, reply []byte) {
+		probe := control.Request{Kind: control.KindProbe, Transaction: control.TransactionID{id}, Show: "shoes"}
+		return c.sendRequest(v, probe.Encode(control.Key{}, control.MinJoinSize)),
+			(&control.Response{Transaction: probe.Transaction}).Encode(&control.Key{})
+	}
+	address, formerReply := sendProbe(former, 1)
+	c.runOnWorker(former.closeWhenSilent)
+	reused, currentReply := sendProbe(current, 2)
+	if reused != address {
+		t.Fatalf("source = %v, expected the released %v", reused, address)
+	}
+	// This relay amplifies the former viewer's probe, and answers the current one's once.
+	replyCount := record.AmplificationFactor*control.MinJoinSize/len(formerReply) + 1
+	c.sendReplies(address, append(slices.Repeat([][]byte{formerReply}, replyCount), currentReply)...)
+	formerPath, currentPath := former.record.UnvalidatedPaths[0], current.record.UnvalidatedPaths[0]
+	c.waitUntil(func(time.Time) bool {
+		return formerPath.DownlinkSize+currentPath.DownlinkSize == replyCount*len(formerReply)+len(currentReply)
+	})
+	if currentPath.DownlinkSize != len(currentReply) || formerPath.ExcessSize <= 0 {
+		t.Errorf("former path = %+v, current path = %+v, expected an excess on the former, and %d bytes on the current one",
+			formerPath, currentPath, len(currentReply))
 	}
 }

@@ -16,7 +16,7 @@ func (o *observer) OwnsPacket(path udpio.Path, data []byte) bool {
 	if srtp.IsRTP(data) {
 		connection = control.ConnectionID(binary.BigEndian.Uint32(data[8:]))
 	} else if response := &o.group.response; response.Parse(data) == nil {
-		if o.findTransaction(response.Transaction) != nil {
+		if o.findTransaction(response.Transaction) != nil || o.probes[transactionPrefix(response.Transaction[:])] {
 			return true
 		}
 		connection = response.Connection
@@ -37,7 +37,7 @@ func (o *observer) detachObserver() *observer {
 		current.request.Data = nil
 	}
 	return &observer{
-		group: o.group, log: o.log, flows: o.flows, exchanges: o.exchanges, keyIndexes: o.keyIndexes,
+		group: o.group, log: o.log, flows: o.flows, exchanges: o.exchanges, probes: o.probes, keyIndexes: o.keyIndexes,
 		meter: amplificationMeter{unvalidated: o.meter.unvalidated},
 	}
 }

@@ -33,8 +33,10 @@ type observer struct {
 	// latestFlow is that of the latest SRTP packet, or nil.
 	latestFlow *record.Flow
 	exchanges  []*exchange
-	meter      amplificationMeter
-	joinMeter  joinMeter
+	// probes are the transactions of all probes, whose replies name no connection.
+	probes    map[transactionPrefix]bool
+	meter     amplificationMeter
+	joinMeter joinMeter
 	// keyIndexes are this observer's entries in log.Keys. The sessions of a WHEP viewer share one log.
 	keyIndexes []int
 	// srtcpTagSize is that of the latest keys.
@@ -190,6 +192,12 @@ func (o *observer) findExchangeWithoutMedia(remote netip.AddrPort) *exchange {
 }
 
 func (o *observer) observeRequest(now time.Time, datagram udpio.Datagram, request *control.Request, deliveryTime time.Time) {
+	if request.Kind == control.KindProbe {
+		if o.probes == nil {
+			o.probes = map[transactionPrefix]bool{}
+		}
+		o.probes[transactionPrefix(request.Transaction[:])] = true
+	}
 	kind, isAttempt := attemptKinds[request.Kind]
 	if !isAttempt {
 		current := o.findExchangeWithoutMedia(datagram.Path.Remote)
