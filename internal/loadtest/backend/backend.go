@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/url"
 	"sync"
@@ -58,7 +59,12 @@ type Publisher interface {
 
 // New returns a backend that has made no call.
 func New(options Options) *Backend {
-	return &Backend{Options: options, httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: idleConnectionCount}}}
+	transport := &http.Transport{
+		// A dial outlives its canceled request. This timeout ends it, and no attempt has a longer one.
+		DialContext:  (&net.Dialer{Timeout: slowAnswerTimeout}).DialContext,
+		MaxIdleConns: totalIdleConnectionCount, MaxIdleConnsPerHost: idleConnectionCount,
+	}
+	return &Backend{Options: options, httpClient: &http.Client{Transport: transport}}
 }
 
 func (b *Backend) reportFailure(err error) {

@@ -24,6 +24,8 @@ const (
 	repeatDelay       = 100 * time.Millisecond
 	// idleConnectionCount per gateway lets 1,000 calls a second take 250 ms each.
 	idleConnectionCount = 256
+	// totalIdleConnectionCount bounds the descriptors that many gateways keep. It limits no request.
+	totalIdleConnectionCount = 4 * idleConnectionCount
 )
 
 var errNoGateway = errors.New("no gateway is alive")

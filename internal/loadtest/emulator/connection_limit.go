@@ -24,8 +24,8 @@ func (c limitedConn) Close() error {
 	return c.Conn.Close()
 }
 
-// dialWithinLimit calls dial once a descriptor is free, unless canceled closes first.
-func (w *Worker) dialWithinLimit(canceled <-chan struct{}, dial func() (net.Conn, error)) (net.Conn, error) {
+// DialWithinLimit calls dial once a descriptor is free, unless canceled closes first.
+func (w *Worker) DialWithinLimit(canceled <-chan struct{}, dial func() (net.Conn, error)) (net.Conn, error) {
 	select {
 	case w.connectionSlots <- struct{}{}:
 	default:

@@ -170,7 +170,7 @@ func (s *stream) handleSegment(now time.Time, direction link.Direction, segment 
 		localAddress := s.owner.address
 		dial := func() (net.Conn, error) { return device.worker.dialServer(localAddress, s.path.Remote) }
 		s.startSender(link.Downlink, func(canceled <-chan struct{}) (net.Conn, error) {
-			return device.worker.dialWithinLimit(canceled, dial)
+			return device.worker.DialWithinLimit(canceled, dial)
 		})
 	case !isUplink && !s.isEstablished:
 		for _, held := range s.held {

@@ -11,19 +11,32 @@ import (
 	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
+// hostDialTimeout ends a dial or a TLS handshake, which both outlive a canceled request. It equals the timeout of a
+// publisher's probe. Without it, a silent gateway would hold each attempt's descriptor for 127 s or more.
+const hostDialTimeout = 5 * time.Second
+
+// dialLimiter is emulator.Worker.DialWithinLimit.
+type dialLimiter func(canceled <-chan struct{}, dial func() (net.Conn, error)) (net.Conn, error)
+
 // newHostHTTPClient returns the client of the publishers in region. It adds the backbone's round trip to each exchange
-// with a gateway of another region.
-func (e *execution) newHostHTTPClient(region int) *http.Client {
+// with a gateway of another region. Its connections need dialWithinLimit, because each publisher probes all gateways at once.
+func (e *execution) newHostHTTPClient(region int, dialWithinLimit dialLimiter) *http.Client {
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, hostDialTimeout)
+		defer cancel()
 		gatewayRegion := 1 + slices.IndexFunc(e.service.GatewayURLs, func(urls []string) bool {
 			return slices.Contains(urls, "https://"+address)
 		})
-		if gatewayRegion == 0 || gatewayRegion == region {
-			return new(net.Dialer).DialContext(ctx, network, address)
-		}
-		return dialWithRTT(ctx, network, address, e.service.GetBackboneRTT(region, gatewayRegion))
+		return dialWithinLimit(ctx.Done(), func() (net.Conn, error) {
+			if gatewayRegion == 0 || gatewayRegion == region {
+				return new(net.Dialer).DialContext(ctx, network, address)
+			}
+			return dialWithRTT(ctx, network, address, e.service.GetBackboneRTT(region, gatewayRegion))
+		})
 	}
-	return &http.Client{Transport: &http.Transport{TLSClientConfig: e.service.TLSConfig, DisableKeepAlives: true, DialContext: dial}}
+	return &http.Client{Transport: &http.Transport{
+		TLSClientConfig: e.service.TLSConfig, DisableKeepAlives: true, DialContext: dial, TLSHandshakeTimeout: hostDialTimeout,
+	}}
 }
 
 func dialWithRTT(ctx context.Context, network, address string, rtt time.Duration) (net.Conn, error) {

@@ -91,11 +91,12 @@ func (e *execution) startHosts() error {
 	e.tasks.Go(e.sampleWallClock)
 	ownCount := 0
 	for index, plan := range e.shows {
-		options := host.Options{HTTPClient: e.newHostHTTPClient(plan.region), SharedClock: e.clock, EndTime: e.endTime}
+		options := host.Options{SharedClock: e.clock, EndTime: e.endTime}
 		options.Show, options.Encoder, options.Random = plan.name, e.Scenario.FindEncoder(index+1), e.newRandom(streamHost, index)
 		options.LiveTime = liveTime.Add(time.Duration(options.Random.Int64N(int64(spread))))
 		if plan.machine == e.result.HostIndex {
 			options.Worker, options.URLs = workers[ownCount%len(workers)], e.listWHIPURLs(index+1)
+			options.HTTPClient = e.newHostHTTPClient(plan.region, options.Worker.DialWithinLimit)
 			options.SignToken = func() (string, error) { return e.signPublisherToken(index + 1) }
 			options.FindOrigin = func(address netip.AddrPort) host.Origin { return e.findOrigin(plan.region, address) }
 			ownCount++
