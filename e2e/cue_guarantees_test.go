@@ -1,16 +1,20 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/liverelay/liverelay/client"
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/node/localcluster"
+	"github.com/liverelay/liverelay/internal/support/testtool"
 )
 
 func TestOnlyOneOfTwoRegionsConfirmsAContestedID(t *testing.T) {
@@ -74,4 +78,40 @@ func TestCuesSurviveAHostsReconnectionWithoutStores(t *testing.T) {
 	cluster.startClient("publish", auth.RolePublisher)
 	time.Sleep(5 * time.Second) // The new host replaces the first, and with it the cached frames.
 	waitForPattern(t, "sale", cluster.recordCueIDs())
+}
+
+func TestNewOriginPlaysWithoutCuesUntilAVoterAnswers(t *testing.T) {
+	t.Parallel()
+	cluster := sdkCluster{startCluster(t, localcluster.Options{}), t}
+	cluster.requireCueStored(cluster.GetNode("gateway-1"), "sale", "19", 300)
+	stores := cluster.ListNodes(config.RoleStore, "")
+	for _, store := range stores {
+		store.Kill()
+	}
+	cluster.startClient("publish", auth.RolePublisher)
+	var cueIDs eventLog
+	var frameCount atomic.Int64
+	viewer, err := client.New(client.Options{
+		Bootstrap: cluster.fetchBootstrap(), Region: cluster.getFirstRegion(), Show: sdkShow,
+		Token:   signToken(t, cluster.Cluster, sdkShow, auth.RoleViewer),
+		OnVideo: func(client.VideoFrame) { frameCount.Add(1) }, OnCue: func(cue client.Cue) { cueIDs.addEvent(cue.ID) },
+	})
+	requireNoError(t, err)
+	go func() { _ = viewer.Run(t.Context()) }() // A failure shows as missing frames.
+	const minFrameCount = 10
+	waitUntil(t, func() error {
+		if count := frameCount.Load(); count < minFrameCount {
+			return fmt.Errorf("the viewer has %d frames, expected %d", count, minFrameCount)
+		}
+		return nil
+	})
+	var violation error
+	if cueIDs.String() == "" {
+		violation = errors.New("the viewer shows frames without the confirmed cue")
+	}
+	testtool.ExpectFailure(t, "new origin without a voter", violation)
+	for _, store := range stores {
+		requireNoError(t, store.Start())
+	}
+	waitForPattern(t, "sale", &cueIDs)
 }

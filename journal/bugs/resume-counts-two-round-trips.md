@@ -1,6 +1,6 @@
 # A few resumes counted two round trips (open)
 
-**Found by** a model that ran the [full-size scenarios](../full-size.md): 15 of 128,281 resumes, and later 1 of 10,882. Those results hold no packets, so their cause is still unknown.
+**Found by** a model that ran the [full-size scenarios](../full-size.md): 15 of 128,281 resumes, later 1 of 10,882, and at most 252 of 185,516 in a [collapsed run](../big-night-audit.md#resume_round_trips), where one counted six. Those results hold no packets, so their cause is still unknown.
 
 **How the metric becomes 2.** The generator must capture a reply to the resume, and then a check that reaches that relay before the first SRTP packet that follows the approval.
 If a keepalive comes before the check, the resume is excluded instead. By reading, the relay writes media or a keepalive in the same step as its approval, and never waits for the check. That leaves four ways:
