@@ -87,6 +87,7 @@ type Manager struct {
 	balancer     *placement.Balancer
 	suspects     suspectSet
 	searchBudget *rate.Limiter
+	lateNetwork  lateNetworkDetector
 	// originRelay is shared by the sources of all feeds.
 	originRelay origin.Relay
 
@@ -131,6 +132,7 @@ func newManager(options Options, network network) *Manager {
 		isLeaf: self.OriginOnly || self.Role != membership.RoleRelay,
 		feeds:  map[feedKey]*feedState{}, heartbeatFeeds: map[*feedState]struct{}{},
 		searchBudget: rate.NewLimiter(searchRate, searchBurst),
+		lateNetwork:  lateNetworkDetector{gaps: map[netip.AddrPort]gapTimes{}},
 	}
 	m.cutOffShows.Store(new(availability.ShowSet))
 	m.lifetime, m.endLifetime = context.WithCancel(context.Background())
@@ -191,6 +193,7 @@ func (m *Manager) maintainFeeds() {
 	now := m.lock()
 	defer m.mutex.Unlock()
 	m.suspects.removeExpired(now)
+	m.updateLateNetwork(now)
 	var cutOff, stateless []*feedState
 	for _, feed := range m.feeds {
 		if !feed.maintain(now) {

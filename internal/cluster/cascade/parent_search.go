@@ -30,14 +30,18 @@ func (u *upstream) requestTransitParents(now time.Time) {
 // recoverFeed opens another subscription, unless the newest one may still start to deliver.
 func (u *upstream) recoverFeed(now time.Time) {
 	silence := now.Sub(u.silenceStart)
-	if silence >= transitDelay {
+	recoveryTimeout, minTransitSilence := parentRecoveryTimeout, transitDelay
+	if u.manager.isNetworkLate() {
+		recoveryTimeout, minTransitSilence = lateNetworkSilence, lateNetworkSilence
+	}
+	if silence >= minTransitSilence {
 		u.requestTransitParents(now)
 	}
 	if len(u.subscriptions) > 0 {
 		newest := u.subscriptions[len(u.subscriptions)-1]
-		isResponsive := !newest.hasEnded && now.Sub(newest.lastDatagramTime) < newest.silenceTimeout &&
+		isResponsive := !newest.hasEnded && now.Sub(newest.lastDatagramTime) < newest.getSilenceTimeout() &&
 			!u.isSuspect(&newest.parent)
-		if isResponsive && !newest.isLate() && min(silence, now.Sub(newest.openTime)) < parentRecoveryTimeout {
+		if isResponsive && !newest.isLate() && min(silence, now.Sub(newest.openTime)) < recoveryTimeout {
 			return
 		}
 	}

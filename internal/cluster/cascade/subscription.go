@@ -33,8 +33,16 @@ type subscription struct {
 	comparisonEndTime time.Time
 }
 
+// getSilenceTimeout returns the silence after which the parent counts as failed.
+func (s *subscription) getSilenceTimeout() time.Duration {
+	if s.upstream.manager.isNetworkLate() {
+		return subscriptionRetryInterval
+	}
+	return s.silenceTimeout
+}
+
 func (s *subscription) isDelivering(now time.Time) bool {
-	return now.Sub(s.lastFrameTime) < s.silenceTimeout && now.Sub(s.lastLateTime) >= latenessTimeout && !s.hasEnded
+	return now.Sub(s.lastFrameTime) < s.getSilenceTimeout() && now.Sub(s.lastLateTime) >= latenessTimeout && !s.hasEnded
 }
 
 func (s *subscription) hasVideo(now time.Time) bool {
@@ -82,10 +90,14 @@ func (s *subscription) appendFrame(now time.Time, frame *media.Frame) {
 	} else if latest := u.feed.source.Stream.GetLatest(frame.Track); latest == nil {
 		return
 	} else if frame.Position+maxSubscriptionLag < latest.Position {
-		if latest.CaptureTime-frame.CaptureTime > maxTrackLag.Microseconds() {
-			s.lastLateTime = now
+		// In a late network a parent is often behind the parent's own source, which would then remain a second copy.
+		lag := time.Duration(latest.CaptureTime-frame.CaptureTime) * time.Microsecond
+		if !u.manager.isNetworkLate() || lag >= lateNetworkSilence {
+			if lag > maxTrackLag {
+				s.lastLateTime = now
+			}
+			return
 		}
-		return
 	}
 	s.recordDelivery(now)
 	if frame.Track.IsVideo() {
@@ -111,7 +123,9 @@ func (s *subscription) isLate() bool { return s.upstream.lateParents.contains(&s
 
 // HandleLateness implements relaylink.Subscriber.
 func (s *subscription) HandleLateness(now time.Time) {
-	s.handleEvent(now, func() { s.upstream.lateParents.recordReport(now, &s.parent) })
+	if !s.upstream.manager.isNetworkLate() {
+		s.handleEvent(now, func() { s.upstream.lateParents.recordReport(now, &s.parent) })
+	}
 }
 
 // HandleSuspension implements relaylink.Subscriber. A suspension counts as a frame, or else a show without audio
@@ -142,6 +156,9 @@ func (s *subscription) HandleWithdrawal(now time.Time, track media.Track) {
 func (s *subscription) HandleKeepalive(now time.Time) {
 	s.upstream.mutex.Lock()
 	defer s.upstream.mutex.Unlock()
+	if now.Sub(s.lastDatagramTime) >= s.silenceTimeout {
+		s.upstream.manager.lateNetwork.recordGap(now, s.parent.Address)
+	}
 	s.lastDatagramTime = now
 	if s.isLocal() {
 		s.upstream.manager.suspects.remove(s.parent.Node.Relay)

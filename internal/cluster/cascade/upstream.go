@@ -139,12 +139,17 @@ func (u *upstream) isSteady(now time.Time, only *subscription) bool {
 func (u *upstream) poll(now time.Time) {
 	u.pollTime = now
 	for _, subscription := range u.subscriptions {
-		if now.Sub(subscription.lastDatagramTime) >= subscription.silenceTimeout && !subscription.hasEnded && subscription.isLocal() {
+		if now.Sub(subscription.lastDatagramTime) >= subscription.getSilenceTimeout() && !subscription.hasEnded && subscription.isLocal() {
 			u.manager.suspects.add(now, subscription.parent.Node.Relay)
 		}
 	}
 	u.updateCandidates(now)
-	u.lateParents.recordSlowRelays(now, u.candidates, u.manager.members.GetSnapshot(), u.route.Origin.NodeID)
+	if u.manager.isNetworkLate() {
+		clear(u.lateParents.reportTimes)
+		u.isComparisonDue = false
+	} else {
+		u.lateParents.recordSlowRelays(now, u.candidates, u.manager.members.GetSnapshot(), u.route.Origin.NodeID)
+	}
 	u.renewSubscriptions(now)
 	best, bestIndex := u.findBestSubscription(now)
 	if best != nil || !now.Before(u.renewalEndTime) {
@@ -167,7 +172,7 @@ func (u *upstream) poll(now time.Time) {
 	}
 	u.confirmTransitParent(now, &best.parent)
 	u.probePreferredParents(now, bestIndex)
-	u.timer.Reset(best.lastFrameTime.Add(best.silenceTimeout).Sub(now))
+	u.timer.Reset(best.lastFrameTime.Add(best.getSilenceTimeout()).Sub(now))
 }
 
 // isSuperseded reports whether the timely delivery of the candidate at bestIndex makes subscription useless.
@@ -178,7 +183,7 @@ func (u *upstream) isSuperseded(now time.Time, subscription *subscription, bestI
 
 // publishState stores what other goroutines read. best may be nil.
 func (u *upstream) publishState(now time.Time, best *subscription) {
-	u.isSuspended.Store(best != nil && now.Sub(best.lastSuspensionTime) < best.silenceTimeout)
+	u.isSuspended.Store(best != nil && now.Sub(best.lastSuspensionTime) < best.getSilenceTimeout())
 	u.isTooLate.Store(now.Sub(u.silenceStart) > cutOffSilence && u.lateness.isLate(now))
 	if best == nil {
 		u.parent.Store(nil)
