@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	// surveyInterval plus the duration of a failed survey is the longest detection time: 1.7 s.
+	// surveyInterval plus the duration of a failed survey is the longest detection time, unless the network is late: 1.7 s.
 	surveyInterval = 500 * time.Millisecond
 	// registrantCount is how many relays register at the stores: those with the lowest IDs.
 	registrantCount = 5
@@ -69,6 +69,8 @@ const (
 // Detector watches one relay's contact with the other nodes.
 type Detector struct {
 	options Options
+	// answers is options.Members for the surveys.
+	answers answerMeter
 	// electorate is that of the latest survey, or nil.
 	electorate atomic.Pointer[electorate]
 	// majorityTime is the start of the latest census that most of the electorate has answered, or nil.
@@ -82,6 +84,8 @@ type Detector struct {
 
 	// Only Run uses the rest.
 	isIsolated bool
+	// failureCount is the number of the latest surveys in a row whose verdicts call for isolation.
+	failureCount int
 	// hasHadContact distinguishes a region's only relay from one that started while it was cut off.
 	hasHadContact bool
 	joinState     joinState
@@ -94,7 +98,7 @@ type Detector struct {
 
 // NewDetector returns a Detector whose relay counts as connected until Run finds otherwise.
 func NewDetector(options Options) *Detector {
-	return &Detector{options: options, joinState: joinUnknown}
+	return &Detector{options: options, answers: answerMeter{Membership: options.Members}, joinState: joinUnknown}
 }
 
 // Run surveys the region until ctx ends.
@@ -114,7 +118,10 @@ func (d *Detector) Run(ctx context.Context) {
 		if result == verdictMajority && s.hasMajority() {
 			d.majorityTime.Store(&startTime)
 		}
-		d.applyVerdict(startTime, result)
+		isNetworkLate := d.answers.isNetworkLate()
+		if d.applyVerdict(startTime, d.confirmVerdict(result, isNetworkLate)); isNetworkLate {
+			nextSurvey = periodic.After(lateSurveyPause)
+		}
 		select {
 		case <-ctx.Done():
 			return
@@ -188,7 +195,7 @@ func (d *Detector) makeSurvey(current *membership.Snapshot) *survey {
 	}
 	d.electorate.Store(newElectorate(relays, selfID))
 	return &survey{
-		census: newCensus(d.options.Members, d.electorate.Load()), caller: d.options.Caller,
+		census: newCensus(&d.answers, d.electorate.Load()), caller: d.options.Caller,
 		needsContact: !d.hasHadContact, acceptsSample: !d.isIsolated,
 		proberAddresses: slices.Concat(d.options.StoreAddresses,
 			drawSample(gateways, sampledProberCount), drawSample(d.options.RemoteAddresses, sampledProberCount)),
@@ -200,6 +207,18 @@ func drawSample[Element any](elements []Element, maxCount int) (sample []Element
 		sample = append(sample, elements[index])
 	}
 	return sample
+}
+
+// confirmVerdict returns result, or verdictIndirectContact for one of the first failures in a late network.
+func (d *Detector) confirmVerdict(result verdict, isNetworkLate bool) verdict {
+	if result != verdictPartitioned && result != verdictNoContact {
+		d.failureCount = 0
+	} else if d.failureCount++; isNetworkLate && !d.isIsolated && d.failureCount < lateFailureCount {
+		// Gossip may remove the other side before the last failure, and the rest would be a majority.
+		d.retentionEndTime = time.Now().Add(peerRetention)
+		return verdictIndirectContact
+	}
+	return result
 }
 
 func (d *Detector) applyVerdict(startTime time.Time, result verdict) {

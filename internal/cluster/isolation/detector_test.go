@@ -32,6 +32,8 @@ type region struct {
 	pingCounts []atomic.Int64
 	// callCount is the number of indirect probes and of the probers' calls.
 	callCount atomic.Int64
+	// getQueueDelay, if set, returns what a node adds to a ping's round trip. Calls do not wait in that queue.
+	getQueueDelay atomic.Pointer[func(name string) time.Duration]
 	// snapshot holds all members.
 	snapshot *membership.Snapshot
 }
@@ -83,6 +85,13 @@ func (n *node) Ping(peer *membership.Member) bool {
 	if current := n.fault.Load(); current != nil && current.dropsPings != nil && current.dropsPings(peer.Name) {
 		<-ctx.Done()
 		return false
+	}
+	if getQueueDelay := n.getQueueDelay.Load(); getQueueDelay != nil {
+		select {
+		case <-time.After((*getQueueDelay)(n.member.Name) + (*getQueueDelay)(peer.Name)):
+		case <-ctx.Done():
+			return false
+		}
 	}
 	return n.waitForAnswer(ctx, peer.Name)
 }
