@@ -37,12 +37,25 @@ type applier struct {
 	// transferTime is when a part of a snapshot was last sent, in Unix nanoseconds.
 	transferTime atomic.Int64
 	isSaving     atomic.Bool
+	// commitTime is when the entries that are being applied were committed, or nil.
+	commitTime atomic.Pointer[time.Time]
 	// inbox's goroutine owns the fields below it.
 	inbox *mailbox
 	progress
 	// checkpoints are indexes in memory, a segment's size apart.
 	checkpoints                            []uint64
 	sizeSinceCheckpoint, sizeSinceSnapshot int
+}
+
+// MeasureApplyLag returns for how long committed entries have waited for the StateMachine. Neither the network nor the
+// disk adds to it, so it tells an overload from the loss of a majority.
+func (g *Group) MeasureApplyLag() time.Duration {
+	if v := g.voter.Load(); v != nil {
+		if commitTime := v.applier.commitTime.Load(); commitTime != nil {
+			return time.Since(*commitTime)
+		}
+	}
+	return 0
 }
 
 func (a *applier) applyEntries(entries []*raftpb.Entry) error {

@@ -220,7 +220,10 @@ func (v *voter) routeMessage(message *raftpb.Message) {
 	case raftpb.MsgStorageAppend:
 		v.storage.inbox.post(func() error { return v.storage.handleAppend(message) })
 	case raftpb.MsgStorageApply:
+		commitTime := time.Now()
 		v.applier.inbox.post(func() error {
+			v.applier.commitTime.Store(&commitTime)
+			defer v.applier.commitTime.Store(nil)
 			err := v.applier.applyEntries(message.GetEntries())
 			v.applier.reportPosition()
 			v.deliverMessages(message.GetResponses())

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
@@ -46,6 +47,8 @@ type Client struct {
 	options ClientOptions
 	session state.SessionID
 	wake    signal
+	// sendInterval is that of the leader's latest message, in nanoseconds.
+	sendInterval atomic.Int64
 
 	mutex sync.Mutex
 	// output collects the next message, and calls holds the requests that are queued or sent.
@@ -167,7 +170,9 @@ func (c *Client) runStream(ctx context.Context) error {
 			}
 		})
 	})
-	tasks.Go(func() { sendMessages(ctx, stream, c.wake, c.takeOutput) })
+	tasks.Go(func() {
+		sendMessages(ctx, stream, c.wake, func() (clientMessage, time.Duration) { return c.takeOutput(), time.Duration(c.sendInterval.Load()) })
+	})
 	for {
 		var message leaderMessage
 		encoded, err := stream.Receive()
@@ -254,6 +259,7 @@ func (c *Client) handleMessage(message *leaderMessage) {
 		c.clock.addSample(c.pingTime, time.Now(), time.UnixMicro(message.Time))
 		c.isPingUnanswered, c.silenceTime = false, time.Time{}
 	}
+	c.sendInterval.Store(int64(message.SendInterval))
 	c.events.addEvents(message)
 	c.mutex.Unlock()
 	// The decisions precede the replies, so that MeasureSilence is not 0 before the origin has its answer.

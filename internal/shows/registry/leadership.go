@@ -22,6 +22,13 @@ const (
 	confirmationTimeout = 500 * time.Millisecond
 	// minPause is the gap between two ticks that counts as a pause of this process.
 	minPause = time.Second
+	// maxApplyLag is the lag beyond which the backend's commands get 429. The accepted ones then still meet their deadlines.
+	maxApplyLag = 250 * time.Millisecond
+	// maxSpareCount cue clients get a spare connection. With more, all clients share maxMessageRate messages a second in each
+	// direction, because each message is a packet. See journal/registry-at-fleet-size.md.
+	maxSpareCount   = 32
+	maxMessageRate  = 6000
+	maxSendInterval = 50 * time.Millisecond
 )
 
 // leadership is what the leader knows beyond the log: heartbeats, streams and lent events. Service.mutex guards it.
@@ -34,6 +41,8 @@ type leadership struct {
 	// cueIndex counts the confirmations.
 	cueIndex uint64
 	lender   lender
+	// cueClientCount counts the clients with isCueClient, and spareCount those with a spareKey.
+	cueClientCount, spareCount int
 	// spareOffers maps each servedClient.spareKey to its *redundantStream.
 	spareOffers sync.Map
 }
@@ -58,7 +67,9 @@ type confirmation struct {
 // servedClient is one stream.
 type servedClient struct {
 	stream *redundantStream
-	// spareKey is empty until offerSpare.
+	// isCueClient means that the stream has carried a post or its confirmation.
+	isCueClient, isRemoved bool
+	// spareKey is empty without an offer.
 	spareKey string
 	session  state.SessionID
 	wake     signal
@@ -129,7 +140,7 @@ func (l *leadership) submitCommand(command []byte, done func(*appliedCommand)) {
 		if err != nil {
 			applied = &appliedCommand{Effects: state.Effects{Refusal: convertError(err)}}
 		}
-		l.mutex.Lock()
+		l.mutex.LockWithPriority()
 		defer l.mutex.Unlock()
 		if applied.Refusal == nil {
 			l.handleEffects(applied)
@@ -175,7 +186,10 @@ func (l *leadership) serveClient(stream *redundantStream) {
 	ctx, client := stream.ctx, &servedClient{stream: stream, wake: make(signal, 1), changedShows: map[string]bool{}}
 	defer l.removeClient(client)
 	client.wake.raise()
-	go sendMessages(ctx, stream, client.wake, func() leaderMessage { return l.takeOutput(client) })
+	go sendMessages(ctx, stream, client.wake, func() (leaderMessage, time.Duration) {
+		message := l.takeOutput(client)
+		return message, message.SendInterval
+	})
 	for encoded, err := stream.Receive(); err == nil; encoded, err = stream.Receive() {
 		var message clientMessage
 		if err := state.Decode(encoded, &message); err != nil {
@@ -199,6 +213,9 @@ func (l *leadership) takeOutput(client *servedClient) leaderMessage {
 	message := client.output
 	client.output = leaderMessage{}
 	message.Time, message.PendingEventCount = now.UnixMicro(), l.state.GetStatistics().PendingEventCount
+	if l.cueClientCount > maxSpareCount {
+		message.SendInterval = min(time.Duration(l.cueClientCount)*time.Second/maxMessageRate, maxSendInterval)
+	}
 	for show := range client.changedShows {
 		message.Decisions = append(message.Decisions, l.state.MakeDecision(show, client.session))
 	}
@@ -254,18 +271,28 @@ func (l *leadership) removeClient(client *servedClient) {
 	if link := l.links[client.session]; link != nil && link.client == client {
 		link.client = nil
 	}
+	if client.isRemoved = true; client.isCueClient {
+		l.cueClientCount--
+	}
+	if client.spareKey != "" {
+		l.spareCount--
+		l.spareOffers.Delete(client.spareKey)
+	}
 	l.removeBorrower(time.Now(), client)
 }
 
-// offerSpare is only for the clients that cues pass, because a spare doubles a client's traffic. client may be nil.
-func (l *leadership) offerSpare(client *servedClient) {
-	if client == nil || client.spareKey != "" {
+// addCueClient offers a spare only to the first clients that cues pass, because it doubles their traffic. client may be nil.
+func (l *leadership) addCueClient(client *servedClient) {
+	if client == nil || client.isCueClient || client.isRemoved {
 		return
 	}
-	key := rand.Text()
-	client.spareKey, client.output.SpareKey = key, key
-	l.spareOffers.Store(key, client.stream)
-	context.AfterFunc(client.stream.ctx, func() { l.spareOffers.Delete(key) })
+	client.isCueClient = true
+	if l.cueClientCount++; l.spareCount < maxSpareCount {
+		l.spareCount++
+		key := rand.Text()
+		client.spareKey, client.output.SpareKey = key, key
+		l.spareOffers.Store(key, client.stream)
+	}
 }
 
 func (c *servedClient) sendReply(answer reply) {
@@ -292,6 +319,11 @@ func (l *leadership) handleRequest(ctx context.Context, now int64, client *serve
 			}
 			client.sendReply(answer)
 		}()
+	case request.Deadline != 0 && l.group.MeasureApplyLag() > maxApplyLag: // Reports have no deadline.
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		answer.Refusal = convertError(consensus.ErrOverloaded)
+		client.sendReply(answer)
 	default:
 		l.submitCommand(request.Command, func(applied *appliedCommand) {
 			switch answer.Refusal = applied.Refusal; {
@@ -316,8 +348,8 @@ func (l *leadership) awaitConfirmation(waiting *confirmation, arrivalTime time.T
 		return
 	}
 	link := l.getLink(source)
-	l.offerSpare(link.client)
-	l.offerSpare(waiting.client)
+	l.addCueClient(link.client)
+	l.addCueClient(waiting.client)
 	l.cueIndex++
 	waiting.index, link.confirmations = l.cueIndex, append(link.confirmations, waiting)
 	waiting.timer = time.AfterFunc(confirmationTimeout-time.Since(arrivalTime), func() {

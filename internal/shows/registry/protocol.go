@@ -11,6 +11,7 @@ import (
 	"github.com/liverelay/liverelay/internal/shows"
 	"github.com/liverelay/liverelay/internal/shows/state"
 	"github.com/liverelay/liverelay/internal/shows/succession"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 const (
@@ -69,6 +70,8 @@ type leaderMessage struct {
 	PendingEventCount int         `cbor:"7,keyasint,omitzero"`
 	// SpareKey offers a spare connection. It is set once, when a stream first carries a post or its confirmation.
 	SpareKey string `cbor:"8,keyasint,omitzero"`
+	// SendInterval is the least time between two messages of the stream, in each direction.
+	SendInterval time.Duration `cbor:"9,keyasint,omitzero"`
 }
 
 type reply struct {
@@ -105,15 +108,21 @@ type localAnswer struct {
 func (a localAnswer) IsProvisional() bool { return !a.HasLeader }
 
 // sendMessages sends the result of takeOutput after each signal, until ctx ends. What accumulates during one
-// Send goes into the next message.
-func sendMessages[Message any](ctx context.Context, stream *redundantStream, wake signal, takeOutput func() Message) {
+// Send and the following sendInterval goes into the next message.
+func sendMessages[Message any](
+	ctx context.Context, stream *redundantStream, wake signal, takeOutput func() (_ Message, sendInterval time.Duration),
+) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-wake:
-			if stream.Send(state.Encode(takeOutput())) != nil {
+			message, sendInterval := takeOutput()
+			if stream.Send(state.Encode(message)) != nil {
 				stream.Close()
+			}
+			if sendInterval > 0 {
+				periodic.Sleep(ctx, sendInterval)
 			}
 		}
 	}

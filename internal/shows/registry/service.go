@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
@@ -36,12 +37,16 @@ type Service struct {
 	group   *consensus.Group
 
 	// mutex also guards each leadership. Group.Submit may call back at once, so its caller must not hold it.
-	mutex sync.Mutex
+	mutex priorityMutex
 	state *state.State
 	// isRestoring means that state is an empty placeholder.
 	isRestoring bool
 	// term is nil after Run.
 	term *term
+
+	// The Raft loop reads the clock, so it must not need mutex. logTime is state.Time.
+	logTime    atomic.Int64
+	clockMutex sync.Mutex
 	// clockTime continues the time of the latest entry. It was read at localTime.
 	clockTime, localTime time.Time
 }
@@ -74,15 +79,16 @@ func (s *Service) Apply(entry consensus.Entry) any {
 	if err := state.Decode(entry.Command, &applied.Command); err != nil {
 		return &appliedCommand{Effects: state.Effects{Refusal: &state.Refusal{Status: http.StatusBadRequest, Message: err.Error()}}}
 	}
-	s.mutex.Lock()
+	s.mutex.LockWithPriority()
 	defer s.mutex.Unlock()
 	applied.Effects = s.state.Apply(entry.Time.UnixMicro(), &applied.Command)
+	s.logTime.Store(s.state.Time)
 	return &applied
 }
 
 // Snapshot implements consensus.StateMachine.
 func (s *Service) Snapshot() func(io.Writer) error {
-	s.mutex.Lock()
+	s.mutex.LockWithPriority()
 	defer s.mutex.Unlock()
 	return s.state.Snapshot()
 }
@@ -101,6 +107,7 @@ func (s *Service) setState(next *state.State, isRestoring bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.state, s.isRestoring = next, isRestoring
+	s.logTime.Store(next.Time)
 }
 
 // GetStatistics returns the sizes of the applied state.
@@ -114,14 +121,14 @@ func (s *Service) GetStatistics() state.Statistics {
 // because no deadline would pass while that stood still.
 func (s *Service) GetTime() time.Time {
 	regionTime := s.options.GetRegionTime().Round(0)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.clockMutex.Lock()
+	defer s.clockMutex.Unlock()
 	now := time.Now()
 	if elapsed := now.Sub(s.localTime); !s.localTime.IsZero() {
 		s.clockTime = s.clockTime.Add(elapsed - elapsed/slewDivisor)
 	}
 	s.localTime = now
-	if logTime := time.UnixMicro(s.state.Time); logTime.After(s.clockTime) {
+	if logTime := time.UnixMicro(s.logTime.Load()); logTime.After(s.clockTime) {
 		s.clockTime = logTime
 	}
 	if regionTime.After(s.clockTime) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/cluster/rpc/rpctest"
+	"github.com/liverelay/liverelay/internal/consensus"
 	"github.com/liverelay/liverelay/internal/consensus/consensustest"
 	"github.com/liverelay/liverelay/internal/shows/registry"
 	"github.com/liverelay/liverelay/internal/shows/state"
@@ -24,20 +25,32 @@ type Options struct {
 	registry.ServiceOptions
 	// SegmentSize is that of consensus.Options. Its default is small, so that short tests take and send snapshots.
 	SegmentSize int
+	// ApplyDuration is the virtual time that each command takes.
+	ApplyDuration time.Duration
+}
+
+type slowService struct {
+	*registry.Service
+	applyDuration time.Duration
+}
+
+func (s slowService) Apply(entry consensus.Entry) any {
+	time.Sleep(s.applyDuration)
+	return s.Service.Apply(entry)
 }
 
 // Start starts a voter at each address. They run until ctx ends. configure may change each process's options.
 func Start(ctx context.Context, network *rpctest.Network, addresses []string, configure ...func(index int, options *Options)) *Registry {
 	setup := func(index int, voter *consensustest.Voter) func() {
 		options := Options{
-			registry.ServiceOptions{RPCClient: voter.Node.Client, GetRegionTime: time.Now, Logger: slog.New(slog.DiscardHandler)}, 16 << 10,
+			registry.ServiceOptions{RPCClient: voter.Node.Client, GetRegionTime: time.Now, Logger: slog.New(slog.DiscardHandler)}, 16 << 10, 0,
 		}
 		for _, change := range configure {
 			change(index, &options)
 		}
 		service := registry.NewService(options.ServiceOptions)
 		voter.Options.SegmentSize = options.SegmentSize
-		voter.Options.StateMachine, voter.Options.Now, voter.Options.Version = service, service.GetTime, state.Version
+		voter.Options.StateMachine, voter.Options.Now, voter.Options.Version = slowService{service, options.ApplyDuration}, service.GetTime, state.Version
 		return func() {
 			service.RegisterHandlers(voter.Node.Mux, voter.Group)
 			go service.Run(voter.Context)

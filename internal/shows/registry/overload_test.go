@@ -1,0 +1,90 @@
+package registry_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/liverelay/liverelay/internal/shows/registry/registrytest"
+)
+
+// startFleet returns nodeCount gateways. Each of as many origins has one show, whose name is its index.
+func (d *deployment) startFleet(nodeCount int) (gateways, origins []*testNode) {
+	for index := range nodeCount {
+		gateways, origins = append(gateways, d.createNode(fmt.Sprint("x-gateway", index))), append(origins, d.createNode(fmt.Sprint("y-relay", index)))
+		origins[index].publish(fmt.Sprint(index), false)
+	}
+	time.Sleep(2 * time.Second)
+	return gateways, origins
+}
+
+// postAtRate posts rate cues a second for duration, spread over the gateways and the shows, and counts each status.
+func postAtRate(gateways []*testNode, rate int, duration time.Duration) map[int]int {
+	var posts sync.WaitGroup
+	var mutex sync.Mutex
+	statusCounts, idPrefix := map[int]int{}, time.Now().UnixMicro()
+	for index := range int(float64(rate) * duration.Seconds()) {
+		posts.Go(func() {
+			gateway := gateways[index%len(gateways)]
+			ctx, cancel := context.WithTimeout(gateway.ctx, callTimeout)
+			defer cancel()
+			show := fmt.Sprint((index + index/len(gateways)) % len(gateways))
+			status := getStatus(gateway.PostCue(ctx, show, makeCue(fmt.Sprint(idPrefix, "-", index), "bid", index)))
+			mutex.Lock()
+			defer mutex.Unlock()
+			statusCounts[status]++
+		})
+		time.Sleep(time.Second / time.Duration(rate))
+	}
+	posts.Wait()
+	return statusCounts
+}
+
+func useLargeSegments(_ int, options *registrytest.Options) { options.SegmentSize = 8 << 20 }
+
+func TestMessageRateIsBoundedWithManyClients(t *testing.T) {
+	const nodeCount, rate, maxMessageCount = 125, 8000, 7500
+	runDeployment(t, func(d *deployment) {
+		gateways, origins := d.startFleet(nodeCount)
+		postAtRate(gateways, 4*nodeCount, time.Second) // Cues pass every client.
+		time.Sleep(time.Second)
+		leader := d.GetVoter(d.findLeader()).Node
+		countMessages := func() (received, sent int64) {
+			for _, n := range append(gateways, origins...) {
+				received += n.process.SentMessageCount.Load()
+			}
+			return received, leader.SentMessageCount.Load()
+		}
+		receivedBefore, sentBefore := countMessages()
+		statusCounts := postAtRate(gateways, rate, time.Second)
+		received, sent := countMessages()
+		// The leader's count includes the messages to its followers.
+		if received, sent = received-receivedBefore, sent-sentBefore; received > maxMessageCount || sent > maxMessageCount+1000 {
+			t.Errorf("%d posts in 1 s took %d messages to the leader and %d from it, expected about %d at most", rate, received, sent, maxMessageCount)
+		}
+		if statusCounts[204] != rate {
+			t.Errorf("statuses = %v, expected %d times 204", statusCounts, rate)
+		}
+	}, useLargeSegments)
+}
+
+func TestOverloadedLeaderRefusesEarlyAndKeepsItsRate(t *testing.T) {
+	const capacity, duration = 500, 5 * time.Second
+	runDeployment(t, func(d *deployment) {
+		gateways, _ := d.startFleet(4)
+		leaderIndex := d.findLeader()
+		statusCounts := postAtRate(gateways, 3*capacity/2, duration)
+		storedCount, minCount := statusCounts[204]+statusCounts[202], int(0.9*capacity*duration.Seconds())
+		if storedCount < minCount || statusCounts[429] == 0 || statusCounts[503] != 0 {
+			t.Errorf("statuses = %v, expected at least %d stored cues, and 429 for all others", statusCounts, minCount)
+		}
+		if index := d.findLeader(); index != leaderIndex {
+			t.Errorf("voter %d leads, expected %d", index, leaderIndex)
+		}
+		if statusCounts := postAtRate(gateways, capacity/2, time.Second); statusCounts[204] != capacity/2 {
+			t.Errorf("statuses after the overload = %v, expected only 204", statusCounts)
+		}
+	}, useLargeSegments, func(_ int, options *registrytest.Options) { options.ApplyDuration = time.Second / capacity })
+}
