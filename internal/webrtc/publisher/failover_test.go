@@ -143,6 +143,7 @@ func TestOfferPassesAGatewayWithoutATLSHandshake(t *testing.T) {
 	}
 	defer silent.Close()
 	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set(signaling.RegionHeader, "us")
 		writer.WriteHeader(http.StatusForbidden)
 	}))
 	defer server.Close()
