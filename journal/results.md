@@ -647,3 +647,23 @@ its records were lost, with the results of the runs of `brownout` that followed.
 | | 811 | 700 | 694 |
 
 Each seed ran on the machine that the first table gives for it, and seeds 511 and 512 with 6e333f2. At `cores8`, cf55818 passed 13 scenarios with seed 421, and join-storm and split-ownership had too few samples in one run.
+
+## With zones, hedges and region failover
+
+Commit 1e0cb5be at `cores32`, seeds 1001, 1002 and 1003, each run once. Steal time is a share of the busy time. In these runs, HTTP to another region's gateway had no backbone delay,
+which flatters region-loss's first frames and the hosts' recovery.
+
+| Scenario | Status | Steal, % | Figure | Runs | Limit; goal |
+|---|---|---|---|---|---|
+| region-loss | pass, pass, pass | 0.1, 0.1, 0.1 | Recovery p95, ms | 887, 1,071, 741 | 2,000; 1,200 |
+| slow-relays | pass, pass, **fail** | 0.1, 0.0, 20 | First frame p99 in the fault, ms | 458, 461, **607** | 600; 500 |
+| surge-zone | pass, pass, **invalid** | 0.1, 0.1, 52 | Viewers of dead relays who notice (`glitched_pct`), % | **2.64**, 1.61, **43** | goal 2.5 |
+| crash-herd | pass, pass, **invalid** | 0.1, 0.1, 31 | Viewers of the dead relay who notice, % | 9.4, **18**, **95** | goal 10 |
+| auction | pass, pass, **fail** | 0.1, 0.0, 32 | The same (`glitched_pct`) | 3.5, 5.7, **25** | 15; 5 |
+| | | | Live delay p95, ms | 473, 473, 561 | 650; 500 |
+| big-night | pass, pass, pass | 0.0, 0.1, 0.7 | Recovery p95 after the zone's loss, ms | 1,640, 1,689, 1,702 | 2,500; 1,500 |
+| | | | The same after the region's | 1,550, 1,394, 1,580 | 4,000 |
+| fast-start | pass, pass, pass | 0.0, 0.1, 0.0 | First frame p99, ms | 292, 291, 291 | 310; 280 |
+| | | | Settled p50 / p95, ms | 142 / 405, 142 / 395, 142 / 392 | 220 / 600; 150 / 450 |
+
+The four runs that did not pass were consecutive, and the only ones with over 1% steal time.
