@@ -142,9 +142,11 @@ func TestOfferPassesAGatewayWithoutATLSHandshake(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer silent.Close()
-	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set(signaling.RegionHeader, "us")
-		writer.WriteHeader(http.StatusForbidden)
+		if request.Method == http.MethodPost {
+			writer.WriteHeader(http.StatusForbidden)
+		}
 	}))
 	defer server.Close()
 	err = postOffer(t.Context(), []string{"https://" + silent.Addr().String(), server.URL}, failoverState{}, signaling.ClientOptions{
