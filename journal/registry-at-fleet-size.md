@@ -26,6 +26,7 @@ The links that carry routes collapsed in the same run, so the registry's own sha
 | The applier took the service's mutex twice per command, in turn with all clients. A sample had 137 goroutines waiting for a mutex. | `priorityMutex`: it competes with one of them at most. |
 | The Raft loop took that mutex too, to date each entry. So heartbeats waited behind the clients. | The clock has its own mutex. |
 | The only limit was 8 MiB of pending commands: seconds of work, for callers that wait 850 ms. Under overload, every accepted command was late. | A command with a deadline gets 429 while committed entries have waited over 250 ms for the applier. Reports are exempt, because a refusal makes a relay repeat them all. |
+| A client left a leader whose pong took 1.4 s, dialed all voters and repeated all its reports. With round trips of 2 s, that never ended. | With over 200 sessions, the timeout is three times the latest ping, from 1.4 to 3 s. Only `TestLargeFleetKeepsItsStreamsToASlowLeader` covers this, in virtual time. A slow leader's death is noticed up to 1.6 s later. |
 
 The age of the oldest proposal was the other candidate for that limit. It also grows without a majority or on a slow path, where 429 would be wrong.
 An earlier pause of 2 ms between messages had gained nothing ([registry](registry.md#measurements)), because that benchmark had 22 clients.
@@ -42,14 +43,14 @@ One run each, of 15 s, on four cores of a busy machine for the voters and all cl
 | 12,000 | After | 7,700 to 8,000 | 1.0 | All 204. p50 201 to 206 ms, p99 322 to 328 ms |
 | 30,000 | After | 4,500 to 6,100 | 1.0 | 5,200 to 9,400 a second got 202 or 204, and the leader stayed. The clients' process was saturated, so nearly all others got 503 and not 429. |
 
-The changes were measured only together. In virtual time, `TestOverloadedLeaderRefusesEarlyAndKeepsItsRate` isolates the last, and `TestMessageRateIsBoundedWithManyClients` the first.
+The first four changes were measured only together. In virtual time, `TestOverloadedLeaderRefusesEarlyAndKeepsItsRate` isolates the limit on lag, and `TestMessageRateIsBoundedWithManyClients` the first.
 
 ## Unproven, and left
 
 - **The fleet was not run again.** Posts there now wait up to 42 ms on each of four paths, and most streams have no spare, so `big-night.toml` may miss its 500 ms at p99.
-- **The benchmark did not recover from the leader's death** (`-registry-kill-leader`) within 15 s, in two runs. Each client opens a TLS connection to every voter, and one process with all 854 clients and the voters' emulated links
-  then stays saturated. Separate machines share that work, so this may overstate it. But nothing damps the loop: a client gives up a stream after 1.4 s without a pong, dials all voters within 50 ms, and repeats all its reports.
-  After 1 s each follower also dials the leader for it. A redirect from one voter, and a timeout that grows while the same leader returns, are the next steps.
+- **The benchmark does not recover from the leader's death** (`-registry-kill-leader`) within 15 s, in three runs. Each client opens a TLS connection to every voter, and repeats an attempt after 2 s. The one process with all 854 clients got 0.9 cores,
+  and spent 64% of that on dialing. It also carries the voters' emulated links. Separate machines share that work, so this overstates it, but the loop is real: abandoned handshakes are repeated without a longer timeout,
+  and after 1 s each follower also dials the leader for each client. Spreading the idle clients' first attempts over 1 s changed nothing, and is not in the code. A redirect from one voter is the next step.
 - A queue before the leader, in the network or at a gateway, still gives 503 at the deadline and not an early 429.
 - A relay without frames asks for states with a hedge to each voter every 100 ms, so slow voters get up to five times the calls. That was not measured.
 - Lists of all counts wait for the leader, and failed with it. The streams of counts between 850 nodes were not examined.

@@ -20,6 +20,9 @@ import (
 const (
 	// pingTimeout is the time after which a client looks for another leader. It is that of an election.
 	pingTimeout = 1400 * time.Millisecond
+	// maxPingTimeout applies in a large fleet while the leader is slow, because new connections would make it slower. It
+	// lets a client with publishers find another leader before its session expires.
+	maxPingTimeout = 3 * time.Second
 	// The delay between two attempts to reach a voter doubles from minRedialDelay to maxRedialDelay, with jitter.
 	minRedialDelay = 50 * time.Millisecond
 	maxRedialDelay = time.Second
@@ -59,9 +62,12 @@ type Client struct {
 	// pingTime is that of the latest ping, and silenceTime is since when a pong has been due, or zero.
 	pingTime, silenceTime time.Time
 	isPingUnanswered      bool
-	clock                 clockEstimate
-	reports               reportTable
-	events                eventQueue
+	// pingDuration is that of the stream's latest answered ping, or maxPingTimeout before the first.
+	pingDuration time.Duration
+	isLargeFleet bool
+	clock        clockEstimate
+	reports      reportTable
+	events       eventQueue
 }
 
 type call struct {
@@ -160,7 +166,7 @@ func (c *Client) runStream(ctx context.Context) error {
 	c.mutex.Lock()
 	c.isConnected, c.reports.mustOpenSession = true, c.session != 0
 	c.output.Delivered = append(c.output.Delivered, c.events.recentSerials...)
-	c.events.isNearLeader = isNearLeader
+	c.events.isNearLeader, c.pingDuration = isNearLeader, maxPingTimeout
 	c.queuePing(time.Now())
 	c.mutex.Unlock()
 	tasks.Go(func() {
@@ -215,7 +221,11 @@ func (c *Client) checkHeartbeat(now time.Time) bool {
 	switch {
 	case c.isPingUnanswered:
 		c.wake.raise() // The leader needs the heartbeat also if its own messages are late.
-		return now.Sub(c.pingTime) < pingTimeout
+		timeout := pingTimeout
+		if c.isLargeFleet {
+			timeout = min(max(timeout, 3*c.pingDuration), maxPingTimeout)
+		}
+		return now.Sub(c.pingTime) < timeout
 	case isBusy || now.Sub(c.pingTime) > idleHeartbeatInterval-heartbeatInterval/2:
 		c.queuePing(now)
 	}
@@ -257,8 +267,9 @@ func (c *Client) handleMessage(message *leaderMessage) {
 	handleDecision := c.reports.handleDecision
 	if message.IsPong {
 		c.clock.addSample(c.pingTime, time.Now(), time.UnixMicro(message.Time))
-		c.isPingUnanswered, c.silenceTime = false, time.Time{}
+		c.isPingUnanswered, c.silenceTime, c.pingDuration = false, time.Time{}, time.Since(c.pingTime)
 	}
+	c.isLargeFleet = message.IsLargeFleet
 	c.sendInterval.Store(int64(message.SendInterval))
 	c.events.addEvents(message)
 	c.mutex.Unlock()

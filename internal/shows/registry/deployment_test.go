@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,6 +41,8 @@ type deployment struct {
 
 	mutex sync.Mutex
 	isCut func(from, to string) bool
+	// clientDelay is added between a voter and any other node of another region, in nanoseconds.
+	clientDelay atomic.Int64
 }
 
 func getRegion(address string) string {
@@ -68,6 +71,9 @@ func startDeployment(t testing.TB, addresses []string, configure ...func(int, *r
 		GetDelay: func(from, to string) time.Duration {
 			if getRegion(from) == getRegion(to) {
 				return time.Millisecond / 4
+			}
+			if !slices.Contains(addresses, from) || !slices.Contains(addresses, to) {
+				return regionDelay + time.Duration(d.clientDelay.Load())
 			}
 			return regionDelay
 		},

@@ -3,11 +3,13 @@ package registry_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/shows/registry/registrytest"
+	"github.com/liverelay/liverelay/internal/shows/state"
 )
 
 // startFleet returns nodeCount gateways. Each of as many origins has one show, whose name is its index.
@@ -87,4 +89,41 @@ func TestOverloadedLeaderRefusesEarlyAndKeepsItsRate(t *testing.T) {
 			t.Errorf("statuses after the overload = %v, expected only 204", statusCounts)
 		}
 	}, useLargeSegments, func(_ int, options *registrytest.Options) { options.ApplyDuration = time.Second / capacity })
+}
+
+// startLargeFleet returns idle relays and origins, which all know the fleet's size.
+func (d *deployment) startLargeFleet() []*testNode {
+	idleNodes, origins := d.startFleet(105)
+	time.Sleep(3 * time.Second)
+	return append(idleNodes, origins...)
+}
+
+func TestLargeFleetKeepsItsStreamsToASlowLeader(t *testing.T) {
+	runDeployment(t, func(d *deployment) {
+		nodes := d.startLargeFleet()
+		for _, delay := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond, 1100 * time.Millisecond} {
+			d.clientDelay.Store(int64(delay))
+			for range 60 {
+				time.Sleep(100 * time.Millisecond)
+				if index := slices.IndexFunc(nodes, func(n *testNode) bool { return !n.IsConnected() }); index >= 0 {
+					t.Fatalf("node %d has left the leader at an added delay of %v", index, delay)
+				}
+			}
+		}
+	}, useLargeSegments)
+}
+
+// The new leader expires sessions 5 s after its election, which is at least 1 s after the death.
+func TestLargeFleetFindsTheNextLeaderBeforeItsSessionsExpire(t *testing.T) {
+	runDeployment(t, func(d *deployment) {
+		nodes := d.startLargeFleet()
+		d.Kill(d.findLeader())
+		d.findLeader()
+		time.Sleep(state.SessionTimeout - 100*time.Millisecond)
+		for index, n := range nodes {
+			if silence := n.MeasureSilence(time.Now()); !n.IsConnected() || silence > time.Second {
+				t.Errorf("node %d: connected = %v, silence = %v, expected a stream to the new leader", index, n.IsConnected(), silence)
+			}
+		}
+	}, useLargeSegments)
 }

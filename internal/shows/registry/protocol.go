@@ -72,6 +72,8 @@ type leaderMessage struct {
 	SpareKey string `cbor:"8,keyasint,omitzero"`
 	// SendInterval is the least time between two messages of the stream, in each direction.
 	SendInterval time.Duration `cbor:"9,keyasint,omitzero"`
+	// IsLargeFleet means that there are over largeFleetSize sessions, whose new connections can overload the voters.
+	IsLargeFleet bool `cbor:"10,keyasint,omitzero"`
 }
 
 type reply struct {
