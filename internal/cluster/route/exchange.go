@@ -46,6 +46,8 @@ type Exchange struct {
 	lifetime      context.Context
 	endLifetime   context.CancelFunc
 	sentByteCount atomic.Uint64
+	// workSemaphore has an item during runExclusively.
+	workSemaphore chan struct{}
 
 	mutex  sync.Mutex
 	local  *follower
@@ -59,11 +61,11 @@ type Exchange struct {
 // NewExchange returns an Exchange without links. Call RegisterHandlers and Run next.
 func NewExchange(table *Table, options Options) *Exchange {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	e := &Exchange{table: table, options: options, remote: map[string]*follower{}}
+	e := &Exchange{table: table, options: options, remote: map[string]*follower{}, workSemaphore: make(chan struct{}, 1)}
 	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
-	e.local = &follower{e, failoverDelay, localLinkTimeout, map[string]*attempt{}}
+	e.local = newFollower(e, failoverDelay, localLinkTimeout)
 	for region := range options.PeerRegions {
-		e.remote[region] = &follower{e, remoteFailoverDelay, remoteLinkTimeout, map[string]*attempt{}}
+		e.remote[region] = newFollower(e, remoteFailoverDelay, remoteLinkTimeout)
 	}
 	return e
 }
@@ -71,7 +73,7 @@ func NewExchange(table *Table, options Options) *Exchange {
 // RegisterHandlers accepts the links of other nodes on the node RPC server.
 func (e *Exchange) RegisterHandlers(mux *http.ServeMux) {
 	rpc.HandleStream(mux, streamPath, func(stream *rpc.Stream) {
-		_ = e.runLink(e.lifetime, stream, servedLinkTimeout, func() {}) // The follower logs the failure.
+		_ = e.runLink(e.lifetime, stream, servedLinkTimeout, func(attemptState) {}) // The follower logs the failure.
 	})
 }
 
@@ -115,12 +117,12 @@ func (e *Exchange) updateFollowers(now time.Time) {
 		e.topologyVersion = snapshot.TopologyVersion
 		e.candidates, e.higherCount = listCandidates(&self, snapshot.Members)
 	}
-	isRoot := e.local.update(now, e.candidates) >= e.higherCount
+	isRoot := e.local.update(now, e.candidates, e.higherCount) >= e.higherCount
 	for region, follower := range e.remote {
 		if isRoot {
-			follower.update(now, e.options.PeerRegions[region])
+			follower.update(now, e.options.PeerRegions[region], len(e.options.PeerRegions[region]))
 		} else {
-			follower.update(now, nil)
+			follower.update(now, nil, 0)
 		}
 	}
 }
@@ -138,13 +140,14 @@ func listCandidates(self *membership.Member, members []membership.Member) (addre
 	if rank == 0 {
 		return nil, 0
 	}
-	if rank >= hubCount {
-		ownKey := rendezvous.HashShow(self.Name)
-		slices.SortFunc(ranked[:hubCount], func(a, b *membership.Member) int {
+	higherCount = min(rank, maxHigherCandidates)
+	// Each whole group of hubCount relays shares its followers.
+	ownKey := rendezvous.HashShow(self.Name)
+	for group := range slices.Chunk(ranked[:higherCount/hubCount*hubCount], hubCount) {
+		slices.SortFunc(group, func(a, b *membership.Member) int {
 			return cmp.Compare(ownKey.Score(b.ID), ownKey.Score(a.ID))
 		})
 	}
-	higherCount = min(rank, maxHigherCandidates)
 	for _, member := range slices.Concat(ranked[:higherCount], ranked[rank:min(len(ranked), rank+lowerCandidateCount)]) {
 		addresses = append(addresses, member.NodeAddress)
 	}

@@ -41,6 +41,7 @@ type testNode struct {
 	self     membership.Member
 	snapshot *membership.Snapshot
 	endpoint *rpctest.Node
+	exchange *Exchange
 	ctx      context.Context
 	kill     context.CancelFunc
 }
@@ -110,11 +111,11 @@ func (f *testFleet) startNode(self membership.Member, snapshot *membership.Snaps
 		}
 	}
 	delete(peerRegions, self.Region)
-	exchange := NewExchange(n.Table, Options{
+	n.exchange = NewExchange(n.Table, Options{
 		Members: n, RPCClient: n.endpoint.Client, PeerRegions: peerRegions, Logger: slog.New(slog.DiscardHandler),
 	})
-	exchange.RegisterHandlers(n.endpoint.Mux)
-	go exchange.Run(n.ctx)
+	n.exchange.RegisterHandlers(n.endpoint.Mux)
+	go n.exchange.Run(n.ctx)
 	return n
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// A follower tries the next candidate after failoverDelay without an answer, or without a batch that is due.
+	// A follower tries the next candidate after failoverDelay without an answer, or without a keepalive that is due.
 	failoverDelay    = 200 * time.Millisecond
 	localLinkTimeout = keepaliveInterval + failoverDelay
 	// Between regions, both times also cover three round trips for a new link, and one retransmission.
@@ -16,13 +16,18 @@ const (
 	// The delay before a failed candidate is tried again doubles from minRetryDelay.
 	minRetryDelay = 100 * time.Millisecond
 	maxRetryDelay = 2 * time.Second
+	// A follower's retries of all candidates together are retrySpacing apart, or linkedRetrySpacing while it is linked to a
+	// higher rank. So the load on overloaded hubs does not grow with their number.
+	retrySpacing       = 200 * time.Millisecond
+	linkedRetrySpacing = time.Second
 )
 
 type attemptState uint8
 
 const (
-	// attemptOpening lasts until the first batch.
+	// attemptOpening lasts until the first keepalive, and attemptAnswered until the first batch.
 	attemptOpening attemptState = iota
+	attemptAnswered
 	attemptLinked
 	attemptFailed
 )
@@ -41,11 +46,16 @@ type follower struct {
 	exchange               *Exchange
 	failoverDelay, timeout time.Duration
 	attempts               map[string]*attempt
+	retryTime              time.Time
+}
+
+func newFollower(exchange *Exchange, failoverDelay, timeout time.Duration) *follower {
+	return &follower{exchange: exchange, failoverDelay: failoverDelay, timeout: timeout, attempts: map[string]*attempt{}}
 }
 
 // update opens and closes links. It returns the index of the candidate that is linked or still has time to answer, or
-// len(candidates) if all have failed.
-func (f *follower) update(now time.Time, candidates []string) (activeIndex int) {
+// len(candidates) if all have failed. The first higherCount candidates rank above this node.
+func (f *follower) update(now time.Time, candidates []string, higherCount int) (activeIndex int) {
 	linkedIndex := slices.IndexFunc(candidates, func(address string) bool {
 		return f.attempts[address] != nil && f.attempts[address].state == attemptLinked
 	})
@@ -58,22 +68,50 @@ func (f *follower) update(now time.Time, candidates []string) (activeIndex int) 
 			delete(f.attempts, address)
 		}
 	}
+	activeIndex = f.openUntilActive(now, candidates)
+	spacing := retrySpacing
+	if linkedIndex >= 0 && linkedIndex < higherCount {
+		spacing = linkedRetrySpacing
+	}
+	if now.Sub(f.retryTime) >= spacing {
+		f.retryOldestFailure(now, candidates[:activeIndex])
+	}
+	return activeIndex
+}
+
+// openUntilActive makes the first attempt for each candidate up to the active one, whose index it returns.
+func (f *follower) openUntilActive(now time.Time, candidates []string) int {
 	for index, address := range candidates {
 		present := f.attempts[address]
 		if present == nil {
 			present = &attempt{}
 			f.attempts[address] = present
 			f.openLink(now, address, present)
-		} else if present.state == attemptFailed && now.Sub(present.changeTime) >= present.retryDelay {
-			f.openLink(now, address, present)
 		}
 		// The retry of a failed candidate does not hold back the next.
 		isAwaited := present.state == attemptOpening && present.retryDelay == 0 && now.Sub(present.changeTime) < f.failoverDelay
-		if isAwaited || present.state == attemptLinked {
+		if isAwaited || present.state == attemptAnswered || present.state == attemptLinked {
 			return index
 		}
 	}
 	return len(candidates)
+}
+
+// retryOldestFailure requires an attempt for each of addresses.
+func (f *follower) retryOldestFailure(now time.Time, addresses []string) {
+	var oldest *attempt
+	var oldestAddress string
+	for _, address := range addresses {
+		present := f.attempts[address]
+		isDue := present.state == attemptFailed && now.Sub(present.changeTime) >= present.retryDelay
+		if isDue && (oldest == nil || present.changeTime.Before(oldest.changeTime)) {
+			oldest, oldestAddress = present, address
+		}
+	}
+	if oldest != nil {
+		f.retryTime = now
+		f.openLink(now, oldestAddress, oldest)
+	}
 }
 
 func (f *follower) openLink(now time.Time, address string, opened *attempt) {
@@ -83,12 +121,10 @@ func (f *follower) openLink(now time.Time, address string, opened *attempt) {
 	setState := func(state attemptState) {
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
-		if opened.state == state {
-			return
-		}
 		opened.state, opened.changeTime = state, time.Now()
-		opened.retryDelay = min(max(2*opened.retryDelay, minRetryDelay), maxRetryDelay)
-		if state == attemptLinked {
+		if state == attemptFailed {
+			opened.retryDelay = min(max(2*opened.retryDelay, minRetryDelay), maxRetryDelay)
+		} else if state == attemptLinked {
 			opened.retryDelay = 0
 		}
 		e.updateFollowers(time.Now())
@@ -98,7 +134,7 @@ func (f *follower) openLink(now time.Time, address string, opened *attempt) {
 		openTimer := time.AfterFunc(max(remoteLinkTimeout, 3*f.failoverDelay), cancel)
 		stream, err := e.options.RPCClient.OpenStream(ctx, address, streamPath)
 		if openTimer.Stop(); err == nil {
-			err = e.runLink(ctx, stream, f.timeout, func() { setState(attemptLinked) })
+			err = e.runLink(ctx, stream, f.timeout, setState)
 		}
 		e.options.Logger.Debug("route link has ended", "address", address, "error", err)
 		setState(attemptFailed)

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
@@ -30,7 +29,8 @@ type Stream struct {
 	idleTimeout time.Duration
 	stopClosing func() bool
 
-	writeMutex sync.Mutex
+	// writeSemaphore has an item during a write. Waiting for a sync.Mutex would stop the clock of a simulation.
+	writeSemaphore chan struct{}
 }
 
 // newStream returns a Stream that reads input, and closes conn when ctx ends.
@@ -38,6 +38,7 @@ func newStream(ctx context.Context, conn io.ReadWriteCloser, input io.Reader) *S
 	closeConn := func() { _ = conn.Close() }
 	s := &Stream{conn: conn, idleTimer: time.AfterFunc(time.Hour, closeConn), stopClosing: context.AfterFunc(ctx, closeConn)}
 	s.idleTimer.Stop()
+	s.writeSemaphore = make(chan struct{}, 1)
 	s.reader = bufio.NewReader(idleReader{s, input})
 	return s
 }
@@ -106,8 +107,8 @@ func (s *Stream) Send(message []byte) error {
 		return fmt.Errorf("message has %d bytes, expected at most %d", len(message), MaxStreamMessageSize)
 	}
 	framed := append(binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen32+len(message)), uint64(len(message))), message...)
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
+	s.writeSemaphore <- struct{}{}
+	defer func() { <-s.writeSemaphore }()
 	_, err := s.conn.Write(framed)
 	return err
 }
