@@ -75,6 +75,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 ## Fleet and operation
 
 - [routes](routes.md): every show's origin on every node, without a directory
+- [large-region-regression](large-region-regression.md): why the route links of a region of 400 relays collapsed
 - [long-tail](long-tail.md): trees, heartbeats and host admission for thousands of small shows
 - [cascade](cascade.md): trees, origin records and re-parenting
 - [relay-links](relay-links.md): one link for all shows, priorities on a full backbone, and the cost of marketplace traffic

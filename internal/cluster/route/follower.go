@@ -122,9 +122,10 @@ func (f *follower) openLink(now time.Time, address string, opened *attempt) {
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
 		opened.state, opened.changeTime = state, time.Now()
-		if state == attemptFailed {
+		switch state {
+		case attemptFailed:
 			opened.retryDelay = min(max(2*opened.retryDelay, minRetryDelay), maxRetryDelay)
-		} else if state == attemptLinked {
+		case attemptLinked:
 			opened.retryDelay = 0
 		}
 		e.updateFollowers(time.Now())
