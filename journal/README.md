@@ -77,6 +77,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [routes](routes.md): every show's origin on every node, without a directory
 - [large-region-regression](large-region-regression.md): why the route links of a region of 400 relays collapsed
 - [long-tail](long-tail.md): trees, heartbeats and host admission for thousands of small shows
+- [fleet-collapse](fleet-collapse.md): why an overloaded fleet did not recover, the feedback loops, and those that remain
 - [cascade](cascade.md): trees, origin records and re-parenting
 - [relay-links](relay-links.md): one link for all shows, priorities on a full backbone, and the cost of marketplace traffic
 - [late-trees](late-trees.md): leaving late parents, random loss against full links, and lower renditions on a full backbone

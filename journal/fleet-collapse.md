@@ -26,7 +26,7 @@ All have one cause. A fixed timeout that was chosen for a dead peer also fires f
 | Loop | Evidence in the run | State |
 |---|---|---|
 | 1. A parent that is silent for 100 ms is a suspect. With all parents suspect, each relay is its own root and pulls from the origin. | 4.25 million subscriptions, and 103,000 open at the end for 42,000 viewers. 58% of the pulled bytes came from other regions. | Fixed |
-| 2. A route link that is silent for 0.7 s is replaced, with a further candidate every 200 ms. Each link carries all changes again. | 72 GB of routes. The median relay sent 75 MB, against 10 kB in a [healthy run](routes.md). | Open for a late network |
+| 2. A route link that is silent for 0.7 s is replaced, with a further candidate every 200 ms. Each link carries all changes again. | 72 GB of routes. The median relay sent 75 MB, against 10 kB in a [healthy run](routes.md). | [Fixed for busy hubs](large-region-regression.md), and reduced for a late network |
 | 3. A survey whose answers take over 50 ms grows, up to the whole region five times a second. Answers after 500 ms count as none, and the relay evicts. | 60 million gossip packets of all kinds. 2,194 verdicts. Of the nodes' samples, 620 of 628 were "partitioned". | Fixed while some answers take 100 to 500 ms |
 | 4. An evicted host, or one without feedback for 1 s, starts a new generation. Every node gets its routes, and every feed subscribes again. | 115,000 connections for 20,000 shows | Only the evictions |
 
@@ -52,11 +52,16 @@ Before, 10 relays evicted 5 times each, and a relay got 67 pings a second. Now n
   The run supports that only indirectly: memberlist logged 6,273 times that TCP worked while UDP did not.
 - **Our first version never detected a partition in a late network.** Gossip removed the other side before the fourth failure, and the rest was a majority. The first failure now retains the members.
 
+### Routes
+We simulated 30 relays in four regions, where each node's queue is 1 s for one second of three. Against a timely network, the old links sent 2.1 times the bytes. With 78 relays they sent 3.9 times, and the tables did not converge.
+The fix for busy hubs, in an earlier revision, gave 1.6 times with 30 relays. A backoff gave 0.7: a follower doubles a margin on its timeouts, from 0.2 to 1.6 s, whenever a candidate that it had given up answers,
+and halves it every 30 s. An attempt that has timed out must continue for that, or no late answer is ever seen. **The backoff is not in the product:** on top of the other fix, other simulations hung, and we did not find out why.
+
 ## What is left, by expected gain
 1. **Repeat the run, with counters sampled every second,** and once without faults. Nothing here shows that the fleet now recovers. Before that, real processes behind a shared packet limit would test the loops together.
-2. **Delays above 1 s.** A media link closes after 1 s of silence, with all its subscriptions, and each feed reopens one at once, outside the budget. Hellos and subscribe records repeat every 50 ms without backoff, a packet each.
+2. **Delays above 1 s.** Route links need the backoff above. A media link closes after 1 s of silence, with all its subscriptions, and each feed reopens one at once, outside the budget. Hellos and subscribe records repeat every 50 ms without backoff, a packet each.
    Pings above 500 ms give no evidence of lateness at all. These timeouts should follow a measured round trip.
-3. **Hosts** leave an origin after 1 s, however often that has not helped. The timeout should double with each such session. Each reconnection also probes all its gateway URLs over TLS, which were 125 in this run. We do not know how the 95,000 reconnections divide between this, evictions and the faults.
+3. **Hosts** leave an origin after 1 s, however often that has not helped. The timeout should double with each such session. Each reconnection also probes all its gateway URLs over TLS, which were 125 in this run. That is unbounded in the Go publisher, and we did not check `web/`. We do not know how the 95,000 reconnections divide between this, evictions and the faults.
 4. **Viewers** made 445,000 moves, and relays sent 4.2 million redirects. A move from a cut-off relay makes the next relay pull the show, also when its origin is the late one. The SDK's silence timeout of at most 0.5 s is fixed too.
 5. **Transit requests** go to all peers of all third regions, which is 24 calls with ten regions of three peers, for one unit of the search budget. Each detour is a further copy from an origin that may be the overloaded machine.
 6. **The steady packet rate,** which decides the margin on such machines. An active link sends at least 20 packets a second each way, whatever it carries, and relays held 58,000 links, idle ones included.
