@@ -259,3 +259,6 @@ The two fleets' member lists mixed. [large-region-regression](large-region-regre
 | machine 72 | 1197 | 7779 | 11 | 9.6 | 21 | 101 | 27.2 | 0 |
 | machine 101 | 1198 | 2728 | 9.0 | 4.9 | 28 | 87 | 9.75 | 0 |
 | machine 116 | 1198 | 5238 | 8.6 | 1.2 | 21 | 72 | 8.5 | 0 |
+
+### full-size again, alone
+The question for this cluster: has the main job regressed, apart from that mixture? Only 400 relays show it.
