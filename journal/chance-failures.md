@@ -27,3 +27,7 @@
 **What remains.** Two real offers for one show get one connection ID if their times round to the same microsecond, and one connection then counts as interrupted.
 `TestThumbnailsShareDecodes` failed three times at idle priority on a full machine, `TestRelaysWithoutAQuorumCloseTheirGaps` twice and
 `TestUnusableAudioGivesAWarningAndLeavesTheVideo` once. Pauses of 0.5 s, 1 s and 1.8 s would explain them.
+
+## The registry's redial
+`TestStandbyThatStopsBeyondAPartition` failed in 4 of 160 runs, with `show.live` 3.0 to 3.3 s after the heal against a limit of 3 s. A client waited 2 s for an attempt to reach a voter, and then up to 1 s more
+before the next. The delay now counts from an attempt's start, so attempts are at most 2 s apart, and none of 160 runs failed. While voters do not answer at all, they get about a third more attempts.

@@ -23,7 +23,7 @@ const (
 	// maxPingTimeout applies in a large fleet while the leader is slow, because new connections would make it slower. It
 	// lets a client with publishers find another leader before its session expires.
 	maxPingTimeout = 3 * time.Second
-	// The delay between two attempts to reach a voter doubles from minRedialDelay to maxRedialDelay, with jitter.
+	// The delay between the starts of two attempts to reach a voter doubles from minRedialDelay to maxRedialDelay, with jitter.
 	minRedialDelay = 50 * time.Millisecond
 	maxRedialDelay = time.Second
 	// redialInterval is how long an attempt may take before another starts beside it, which finds a healed network
@@ -138,10 +138,10 @@ func (c *Client) connect(ctx context.Context) *voterStream {
 		go func() {
 			for delay := minRedialDelay; search.Err() == nil; delay = min(2*delay, maxRedialDelay) {
 				attempt, endAttempt := context.WithCancel(search)
-				timer := time.AfterFunc(redialInterval, endAttempt)
+				timer, nextAttemptTime := time.AfterFunc(redialInterval, endAttempt), time.Now().Add(delay/2+rand.N(delay/2))
 				go tryVoter(address, func() { timer.Stop() }, endAttempt)
 				<-attempt.Done()
-				periodic.Sleep(search, delay/2+rand.N(delay/2))
+				periodic.Sleep(search, time.Until(nextAttemptTime))
 			}
 		}()
 	}
