@@ -667,3 +667,21 @@ which flatters region-loss's first frames and the hosts' recovery.
 | | | | Settled p50 / p95, ms | 142 / 405, 142 / 395, 142 / 392 | 220 / 600; 150 / 450 |
 
 The four runs that did not pass were consecutive, and the only ones with over 1% steal time.
+
+### Alternating with 909628e
+
+2b13953e against 909628e at `cores32`. All runs pass. Steal time was under 3% for showtime and the two join scenarios, and 3 to 35% for the rest, which ran on another machine.
+
+| Scenario, seeds | Figure | 909628e | 2b13953e |
+|---|---|---|---|
+| showtime, 1011 to 1013 | First frame p99, ms | 476, 1,152, 460 | 480, 463, 459 |
+| | `smooth_start_ms` p95 | 457, 843, 449 | **696, 647, 676** |
+| join-storm, 1014 | Admitted first frame p99, ms | 698 | 521 |
+| join-overload, 1015 | Admitted, % | 52.1 | **44.6** |
+| split-ownership, 1021 | Recovery p99, ms | 1,273 | 1,022 |
+| experience, 1022 | Impaired seconds, %; first frame p99, ms | 0.30; 463 | 0.16; **508** |
+| | `reconnect_pct` in a relay's pause, which counts declined conditional resumes | 5.8 | **99.3** |
+| brownout, 1023 | Impaired seconds in the fault, % | 7.8 | 7.2 |
+| gray-failures, 1024 | First frame p99, ms | 832 | 456 |
+
+The causes of the later smooth start and of the lower admitted share are not known.

@@ -262,3 +262,70 @@ The two fleets' member lists mixed. [large-region-regression](large-region-regre
 
 ### full-size again, alone
 The question for this cluster: has the main job regressed, apart from that mixture? Only 400 relays show it.
+
+One run of ba787170, with the route links' fix, seed 1103, on other machines. It was `invalid`, and no audit found a violation. All machines together missed the limits of impaired seconds (4.5%),
+recovery (p99 31 s), full handshakes (1.4%) and stranded viewers (3.8%).
+
+| | 909628e | ba787170 | Goal |
+|---|---|---|---|
+| First frame p99, ms: all machines; under 15% steal | 721; 459 | 1,192; **469** | 450 |
+| Viewers of dead relays who notice, %: all; under 15% steal | 17; 4.5 | 27; **9.9** | |
+| Resume admitted after the crash, p50, ms | 511 | 562 | |
+| Relay cores | 107 | **165** | 60 |
+
+| Where the time goes, ms | all machines | under 15% steal |
+|---|---|---|
+| Machines; taps; viewers of dead relays | 128; 149132; 14358 | 76; 89467; 8283 |
+| Steal, %: half of the machines, 90%, last | 12, 31, 64 | 8.2, 13, 15 |
+| First frame: p50, p99 | 113, 1192 | 109, 469 |
+| Its limit: p50, p99 | 97, 413 | 97, 413 |
+| A machine's own p99: half, 90%, last | 477, 807, never | 467, 583, 615 |
+| Its last first frame after the last tap: half, 90%, last | 289, 579, never | 241, 440, 574 |
+| Resume sent after a relay's death: p50, p99 | 196, 1845 | 173, 553 |
+| Admitted: p50, p99 | 562, 2397 | 523, 953 |
+| From sent to admitted, beyond the round trip: p50, p99 | 258, 807 | 274, 619 |
+| A machine's own p95 admission: half, 90%, last | 657, 1066, 3178 | 610, 892, 1066 |
+| Viewers of dead relays who notice, % | 27 | 9.9 |
+| Cores: relays, gateways, stores; generator | 165, 10.4, 1.68; 252 | 96, 6.22, 0.543; 145 |
+| All nodes: cores; CPU-seconds | 177; 15901 | 103; 9251 |
+| Between regions, Mbit/s: media, control | 0, 0 | 0, 0 |
+| Media in a region, Mbit/s: between zones, within them | 0, 2938 | 0, 1783 |
+| Control traffic of a relay, kB/s: mean, highest | 71.6, 108 | 71.3, 96.9 |
+| Control traffic of a gateway, kB/s: mean, highest | 66.8, 70.9 | 67.2, 68.8 |
+| Control traffic of a store, kB/s: mean, highest | 192, 196 | 0, 0 |
+| Dropped gossip messages | 2640 | 1138 |
+
+| One first frame, mean ms | pass | round trip | jitter, queue, lost requests | keyframe and retries | total | never served % | cold show % | no pass % | redirected or refused % | most common link |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Typical (p45 to p55), all machines | 4.1 | 54 | 16 | 39 | 113 | 0.0 | 0.0 | 0.0 | 0.0 | cell_good 96% |
+| Slowest 1%, all machines | 121 | 73 | 156 | 2687 | 3036 | 3.4 | 0.1 | 1.8 | 95 | cell_good 41% |
+| Typical (p45 to p55), under 15% steal | 2.9 | 55 | 15 | 36 | 109 | 0.0 | 0.0 | 0.0 | 0.0 | cell_good 99% |
+| Slowest 1%, under 15% steal | 11 | 188 | 72 | 321 | 592 | 0.0 | 0.0 | 0.1 | 4.0 | cell_edge 90% |
+
+| % of the cores | relays computing | relays in the kernel | gateways | stores | generator | other | stolen | idle | relay threads waiting | disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Joins (0 to 30 s), all machines | 7.1 | 8.6 | 1.8 | 0.0 | 19 | 5.1 | 19 | 41 | 56 | 0.0 |
+| Joins (0 to 30 s), all machines without relays | 0.0 | 0.0 | 0.0 | 8.7 | 7.0 | 10 | 41 | 33 | 0.0 | 53 |
+| Joins (0 to 30 s), under 15% steal | 7.2 | 8.3 | 1.8 | 0.0 | 18 | 6.3 | 10 | 49 | 27 | 0.0 |
+| relay_kill (50 to 53 s), all machines | 7.1 | 11 | 0.5 | 0.0 | 29 | 5.8 | 15 | 33 | 75 | 0.1 |
+| relay_kill (50 to 53 s), all machines without relays | 0.0 | 0.0 | 0.0 | 7.0 | 5.7 | 6.9 | 26 | 54 | 0.0 | 32 |
+| relay_kill (50 to 53 s), under 15% steal | 6.9 | 10 | 0.5 | 0.0 | 28 | 7.3 | 8.2 | 41 | 46 | 0.1 |
+| Steady (58 to 90 s), all machines | 5.9 | 9.7 | 0.4 | 0.0 | 28 | 6.0 | 12 | 40 | 49 | 0.0 |
+| Steady (58 to 90 s), all machines without relays | 0.0 | 0.0 | 0.0 | 5.8 | 6.6 | 6.2 | 30 | 51 | 0.0 | 21 |
+| Steady (58 to 90 s), under 15% steal | 5.6 | 9.3 | 0.4 | 0.0 | 27 | 7.4 | 5.0 | 48 | 21 | 0.0 |
+
+| Why the last were last | taps | first frame p99 | % of the slowest 1% | stolen % | idle % | relay threads waiting % | generator lag p99 | nodes hit by faults |
+|---|---|---|---|---|---|---|---|---|
+| machine 32 | 1192 | 5369 | 21 | 64 | 7.0 | 202 | 856 | 1 |
+| machine 15 | 1192 | 4678 | 18 | 19 | 18 | 197 | 206 | 1 |
+| machine 39 | 1192 | 6168 | 17 | 45 | 17 | 154 | 199 | 1 |
+| machine 93 | 1193 | never | 12 | 48 | 7.7 | 213 | 296 | 0 |
+| machine 124 | 1192 | never | 8.4 | 39 | 12 | 185 | 168 | 0 |
+
+**The route links were quiet:** a relay's control traffic was 72 kB/s instead of 736. The first frame on quiet machines is within 14% of its limit.
+
+**Why the last were last.** 95% of the slowest first frames were refused or redirected, on machines whose relays waited for a core. The generator keeps 99% of its viewers on their own machine, so this run cannot show what avoiding a slow relay gains.
+
+**Two regressions are open, and neither is traced.**
+- Relays took half as many cores again. The generator's share also rose, from 17 to 19% during the joins, and processors differ between machines, so only alternating runs on one cluster can separate the product's part.
+- A resume leaves 160 ms sooner but is admitted no sooner. Admission took 274 ms beyond the round trip on quiet machines, and 121 in the previous run, of which a part is the conditional resume's deliberate wait. Here the stores' machines lost 26% of their time during the crash.
