@@ -23,6 +23,7 @@ const waitTimeout = 60 * time.Second
 var binaryDirectory = os.Getenv(testtool.BinaryDirectoryVariable)
 
 func TestMain(m *testing.M) {
+	go limitRuntimeStalls()
 	directory, err := os.MkdirTemp("", "liverelay-e2e-")
 	if err == nil && binaryDirectory == "" {
 		binaryDirectory = directory
@@ -38,6 +39,14 @@ func TestMain(m *testing.M) {
 	}
 	os.RemoveAll(directory)
 	os.Exit(exitCode)
+}
+
+// limitRuntimeStalls keeps a timer pending. If a goroutine begins to wait for a child process just as Go 1.26 stops the
+// world, no goroutine runs until the next timer expires, which could be waitTimeout. See experiments/stoppedworld.
+func limitRuntimeStalls() {
+	for {
+		time.Sleep(100 * time.Millisecond)
+	}
 }
 
 // runAndReportRaces fails the run if a child process that was built with GOFLAGS=-race has detected a race.

@@ -31,3 +31,20 @@
 ## The registry's redial
 `TestStandbyThatStopsBeyondAPartition` failed in 4 of 160 runs, with `show.live` 3.0 to 3.3 s after the heal against a limit of 3 s. A client waited 2 s for an attempt to reach a voter, and then up to 1 s more
 before the next. The delay now counts from an attempt's start, so attempts are at most 2 s apart, and none of 160 runs failed. While voters do not answer at all, they get about a third more attempts.
+
+## A test process that stopped for exactly its timeout
+`TestWatchRecordsBothTracks` failed once after 60.09 s, while it waited for its first store. The second and third stores had logged their start 10 ms before the first was killed, and the later nodes nothing.
+So the test had started one process, stopped for as long as its own timeout, and then continued. Our first guesses, a port that another test held and a stalled disk, explain neither that duration nor why other tests were unaffected.
+
+The source of Go 1.26.8 has a race that fits. `reentersyscall` reads `gcwaiting` before it marks its goroutine as being in a system call. A stop of the world between those steps waits for that goroutine,
+and the monitor thread, which would take its processor, sleeps until the next timer or for 60 s. The wait for a child process never returns, and the test's only timer was its timeout.
+
+`experiments/stoppedworld` aims at that window. Two simpler programs, with unsynchronized calls, found no stall in 770,000 stops.
+
+| The only timer | Longest stop in each run of 20,000 to 55,000 stops |
+|---|---|
+| 50 or 100 ms | 50, 54 and 74 ms |
+| 2 s | 0.22 s |
+| 5 or 10 s | 0.05, 1.3 and 3.4 s |
+
+The end-to-end tests now keep a timer of 100 ms. Nodes always have short timers. We have no stack of the failed run, so the cause is inferred.
