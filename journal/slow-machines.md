@@ -56,7 +56,18 @@ The cost when nothing is wrong, in virtual time (`go test ./internal/relay -run 
 | Bytes to a viewer who stays for 3 s, kB | 1,165.1 | 1,165.4 |
 | Buffer on `cell_edge` after 3 s, p50 | 632 | 661 |
 
-Only a first tap on a link with over 160 ms draws the second keyframe: a later one knows its round trip. If that viewer leaves at its first frame, the loser's credit stays unvalidated.
+Only a first tap on a link with over 160 ms drew the second keyframe: a later one knows its round trip. If that viewer leaves at its first frame, the loser's credit stays unvalidated.
+
+**That second keyframe froze the picture,** which these figures did not show. It filled a link of 3 Mbit/s for 250 ms, just when the frames after the first were due, and moved the p95 of `smooth_start_ms` in
+`showtime.toml` from 450 to 680 ms. The hedge now names the late relay, and its target sends early media only if that relay is silent or lags. On `cell_edge`, with 400 seeds in virtual time:
+
+| | 909628e | Every hedge gets early media | **Only if the late relay is silent or lags** |
+|---|---|---|---|
+| Taps with a freeze before their first 2 smooth seconds | 267 | 398 | 268 |
+| Smooth start p10 / p30 / p50, ms | 412 / 455 / 917 | 705 / 800 / 1,294 | 412 / 455 / 899 |
+
+The price is up to 12 ms for a hedge, and a second round trip if the late relay runs but the viewer cannot reach it. We did not build a probe from the viewer, which costs every join a request,
+nor a later hedge, which delays every tap at a dead relay.
 
 Two versions of the keyframe hedge failed existing tests. On an uplink of 24 kbit/s the repairs were late because of the viewer's own requests, and the hedge added to them: a late Grant now disables it.
 After a NAT rebinding, early media had paused for the Hello: the stall now counts from the Grant.

@@ -100,3 +100,16 @@ func TestRelayThatPausesAfterItsFlightIsReplaced(t *testing.T) {
 		}
 	}
 }
+
+// On this link every first tap hedges, and a second keyframe would delay the frames after the first by over 200 ms.
+func TestHedgeOnALongPathCausesNoFreeze(t *testing.T) {
+	fixture := newSimulationFixture(t)
+	fixture.links = []scenario.Link{{RTTMs: scenario.Range{200, 200}, DownKbps: scenario.Range{3000, 3000}, BufferKB: scenario.Range{300, 300}}}
+	for seed := range uint64(5) {
+		result := fixture.runJoin(seed, 0, joinCase{}, 400*time.Millisecond)
+		if result.handshakeCount != 2 || result.smoothTime > result.firstFrameTime {
+			t.Errorf("seed %d: first frame after %v, smooth after %v, and %d handshakes; expected no freeze and 2 handshakes",
+				seed, result.firstFrameTime, result.smoothTime, result.handshakeCount)
+		}
+	}
+}

@@ -60,7 +60,7 @@ func (v *simulatedViewer) issuePass(address netip.Addr) *control.PassDocument {
 	}
 	v.audit.passes[string(sealed)] = content
 	return &control.PassDocument{
-		Sealed: sealed, Secret: secret[:], Relays: []control.Relay{{Addresses: relay.member.MediaAddresses}},
+		Sealed: sealed, Secret: secret[:], Relays: []control.Relay{{ID: relay.member.ID, Addresses: relay.member.MediaAddresses}},
 	}
 }
 

@@ -1,5 +1,11 @@
 package control
 
+import (
+	"encoding/binary"
+
+	"github.com/liverelay/liverelay/internal/ids"
+)
+
 // Hedge says which work of the same viewer a join repeats. A relay without idle time refuses a hedge.
 type Hedge uint8
 
@@ -13,16 +19,23 @@ const (
 )
 
 // appendOptions appends a join's options vector.
-func (h Hedge) appendOptions(body []byte) []byte {
-	if h == HedgeNone {
+func (r *Request) appendOptions(body []byte) []byte {
+	switch {
+	case r.Hedge == HedgeNone:
 		return appendVector(body, nil)
+	case r.LateRelay == 0:
+		return appendVector(body, []byte{byte(r.Hedge)})
+	default:
+		return appendVector(body, binary.BigEndian.AppendUint64([]byte{byte(r.Hedge)}, uint64(r.LateRelay)))
 	}
-	return appendVector(body, []byte{byte(h)})
 }
 
-func parseHedge(options []byte) Hedge {
-	if len(options) == 0 {
-		return HedgeNone
+func (r *Request) parseOptions(options []byte) {
+	const relayIDSize = 8
+	if len(options) > 0 {
+		r.Hedge = Hedge(options[0])
 	}
-	return Hedge(options[0])
+	if len(options) > relayIDSize && r.Hedge != HedgeNone {
+		r.LateRelay = ids.RelayID(binary.BigEndian.Uint64(options[1:]))
+	}
 }

@@ -35,6 +35,8 @@ type Request struct {
 	RedirectCount uint8
 	// Hedge, in a join, says what a busy relay may leave out.
 	Hedge Hedge
+	// LateRelay, in a HedgeOfRequest, has the unanswered attempt. It is 0 if the viewer knows only its address.
+	LateRelay ids.RelayID
 	// Pass is a join's sealed pass, or nil. Encode signs the request with PassSecret, which Parse leaves nil.
 	Pass       []byte
 	PassSecret *Key
@@ -71,7 +73,7 @@ func (r *Request) EncodeInto(buffer []byte, key Key, minimumSize int) []byte {
 		body = append(body, r.ReplyKey[:]...)
 		body = append(body, r.Challenge[:]...)
 		body = append(body, r.RedirectCount)
-		body = r.Hedge.appendOptions(body)
+		body = r.appendOptions(body)
 	case KindResume:
 		body = appendVector(body, r.SealedTickets)
 		body = binary.BigEndian.AppendUint32(body, uint32(r.Epoch))
@@ -123,7 +125,7 @@ func (r *Request) Parse(datagram []byte) error {
 		body.readArray(r.ReplyKey[:])
 		body.readArray(r.Challenge[:])
 		r.RedirectCount = body.readUint8()
-		r.Hedge = parseHedge(body.readVector())
+		r.parseOptions(body.readVector())
 	case KindResume:
 		r.SealedTickets = body.readVector()
 		r.Epoch = ids.Epoch(body.readUint32())

@@ -82,6 +82,20 @@ func TestDeclinedHedgeAwaitsTheFirstRelay(t *testing.T) {
 	}
 }
 
+func TestDeclinedHedgeAfterARedirectIsRepeatedAtOnce(t *testing.T) {
+	const backboneRTT = 150 * time.Millisecond
+	s := startInBusyRegion(t)
+	s.relays[0].redirectTarget = s.relays[1]
+	s.relays[0].backboneRTT, s.relays[1].backboneRTT = backboneRTT, backboneRTT
+	s.runFor(2 * time.Second)
+	s.requirePlaying(1, 0)
+	attempts := s.listEvents(EventAttemptStarted, control.KindJoin)
+	expected := hedgeDelay + cleanRTT + backboneRTT + slack
+	if len(attempts) < 3 || attempts[2].Time.Sub(attempts[0].Time) > expected || !s.engine.current.hasPass {
+		s.failf("attempts = %+v, expected a third with the pass within %v", attempts, expected)
+	}
+}
+
 func TestRelayThatDeclinedAHedgeReplacesADeadOne(t *testing.T) {
 	s := startInBusyRegion(t)
 	s.relays[0].isUnreachable = true

@@ -44,16 +44,20 @@ func (j *join) attachPass(t *transaction) {
 		return
 	}
 	unansweredCount := 0
+	var late *transaction
 	for _, other := range e.transactions.pending {
 		if other.request.Pass != nil && other.isAwaitedJoin() && !e.directory.failedFamilies.contains(other.subject.Path.Remote) {
 			unansweredCount++
+			if other.request.Hedge == control.HedgeNone {
+				late = other
+			}
 		}
 	}
 	switch {
 	case unansweredCount >= maxPassAttempts || unansweredCount > 0 && (j.hasWaited || j.hasDeclinedHedge || t.subject.Path.TCP):
 		return
-	case unansweredCount > 0:
-		t.request.Hedge = control.HedgeOfRequest
+	case late != nil:
+		t.request.Hedge, t.request.LateRelay = control.HedgeOfRequest, late.request.Target
 	// An earlier join's proof probably names this address. After a refusal, padding would add to an overload.
 	case len(e.proofs.list) == 0 && !t.subject.Path.TCP && !j.transport.hasUDPAnswer:
 		t.paddingCount = passPaddingCount
@@ -73,6 +77,9 @@ func (j *join) handleDeclinedHedge(now time.Time, t *transaction, refusal *contr
 	j.hasDeclinedHedge = true
 	relay := target{address: t.subject.Path.Remote}
 	j.targetIndex = max(slices.IndexFunc(j.targets, relay.hasSameAddress), 0)
+	if j.engine.transactions.find((*transaction).isAwaitedJoin) == nil { // The earlier attempt was refused meanwhile.
+		j.attemptTime = now
+	}
 }
 
 // handlePacket handles an authentic SRTP packet of the pending connection. Without a pass, that shows the

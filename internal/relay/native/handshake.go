@@ -30,7 +30,8 @@ type handshakeState uint8
 const (
 	// handshakeQueued waits for public-key work or for the store. Nothing closes the connection meanwhile.
 	handshakeQueued handshakeState = iota
-	// handshakeHeld precedes handshakeQueued in a resume with a condition, until that is decided.
+	// handshakeHeld precedes handshakeQueued in a resume with a condition, or a hedge with a pass, until another relay's
+	// liveness is known.
 	handshakeHeld
 	// handshakeAnswered has sent the server flight. A join waits for the Hello, and a resume for the client's Finished.
 	handshakeAnswered

@@ -4,8 +4,10 @@ import (
 	"encoding/binary"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/ids"
@@ -27,6 +29,8 @@ type liveness uint8
 const (
 	livenessUnknown liveness = iota
 	livenessAlive
+	// livenessLagging has answered, with a lag of at least availability.MinSlowLag.
+	livenessLagging
 	livenessSilent
 )
 
@@ -35,12 +39,15 @@ type livenessMessage struct {
 	Sender ids.RelayID
 	// QueryTime is on the clock of the query's sender, which alone interprets it.
 	QueryTime time.Duration
+	IsLagging bool
 }
 
 // livenessRecord holds times since livenessMonitor.origin.
 type livenessRecord struct {
 	queryTime, answeredQueryTime time.Duration
 	unansweredCount              int
+	// answer is livenessAlive or livenessLagging.
+	answer liveness
 }
 
 // livenessMonitor queries other relays of the region on demand. Gossip takes seconds to detect a death. It is safe for
@@ -49,6 +56,8 @@ type livenessMonitor struct {
 	selfID  ids.RelayID
 	members cascade.Membership
 	origin  time.Time
+	// isLagging is what this relay answers.
+	isLagging atomic.Bool
 
 	mutex   sync.Mutex
 	records map[ids.RelayID]*livenessRecord
@@ -61,7 +70,7 @@ func newLivenessMonitor(selfID ids.RelayID, members cascade.Membership) *livenes
 	return monitor
 }
 
-// queryRelay returns livenessAlive if relay has answered a query from about startTime on. Otherwise it sends a query if
+// queryRelay returns livenessAlive or livenessLagging if relay has answered a query from about startTime on. Otherwise it sends a query if
 // one is due, and the caller repeats the call at retryTime.
 func (m *livenessMonitor) queryRelay(now, startTime time.Time, relay ids.RelayID) (state liveness, retryTime time.Time) {
 	if m.members.GetSnapshot().FindMember(relay) == nil {
@@ -78,7 +87,7 @@ func (m *livenessMonitor) queryRelay(now, startTime time.Time, relay ids.RelayID
 		m.records[relay] = record
 	}
 	if record.answeredQueryTime >= startTime.Sub(m.origin)-livenessQueryInterval {
-		return livenessAlive, time.Time{}
+		return record.answer, time.Time{}
 	}
 	if offset >= record.queryTime+livenessQueryInterval {
 		record.queryTime = offset
@@ -92,7 +101,7 @@ func (m *livenessMonitor) queryRelay(now, startTime time.Time, relay ids.RelayID
 }
 
 func (m *livenessMonitor) sendMessage(relay ids.RelayID, kind byte, queryTime time.Duration) {
-	payload, _ := binary.Append(nil, binary.BigEndian, livenessMessage{m.selfID, queryTime}) // The type has a fixed size.
+	payload, _ := binary.Append(nil, binary.BigEndian, livenessMessage{m.selfID, queryTime, m.isLagging.Load()}) // Its size is fixed.
 	m.members.SendMessage(relay, kind, payload)
 }
 
@@ -112,7 +121,14 @@ func (m *livenessMonitor) handleReply(payload []byte) {
 	defer m.mutex.Unlock()
 	if record := m.records[reply.Sender]; record != nil && reply.QueryTime <= record.queryTime {
 		record.answeredQueryTime, record.unansweredCount = max(record.answeredQueryTime, reply.QueryTime), 0
+		if record.answer = livenessAlive; reply.IsLagging {
+			record.answer = livenessLagging
+		}
 	}
+}
+
+func (m *livenessMonitor) recordOwnLag(lag time.Duration) {
+	m.isLagging.Store(lag >= availability.MinSlowLag)
 }
 
 func (m *livenessMonitor) expireRecords(now time.Time) {

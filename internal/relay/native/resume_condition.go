@@ -15,7 +15,7 @@ func (c *connection) pollCondition(now time.Time) time.Time {
 	holdEndTime := resume.arrivalTime.Add(min(resume.condition.Hold, control.MaxResumeHold))
 	state, deadline := server.liveness.queryRelay(now, resume.arrivalTime, resume.condition.SilentRelay)
 	switch {
-	case state == livenessAlive:
+	case state == livenessAlive, state == livenessLagging:
 		c.declineResume(now)
 	case state == livenessUnknown || now.Before(holdEndTime):
 		if state == livenessSilent {

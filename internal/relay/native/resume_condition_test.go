@@ -18,7 +18,8 @@ const (
 // pausedPeer is a region with one other relay, which answers liveness queries only in answerQueries.
 type pausedPeer struct {
 	cascade.Membership
-	queries [][]byte
+	queries   [][]byte
+	isLagging bool
 }
 
 func (h *harness) addPausedPeer() *pausedPeer {
@@ -38,6 +39,7 @@ func (p *pausedPeer) SendMessage(_ ids.RelayID, _ byte, payload []byte) {
 func (p *pausedPeer) answerQueries(h *harness) {
 	replies := &pausedPeer{Membership: p.Membership}
 	monitor := newLivenessMonitor(silentRelayID, replies)
+	monitor.isLagging.Store(p.isLagging)
 	for _, query := range p.queries {
 		monitor.handleQuery(query)
 	}

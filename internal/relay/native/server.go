@@ -127,6 +127,7 @@ func (h *Handler) RunMaintenance(now time.Time) {
 	h.retryCancellations(now)
 	h.expireClosedConnections(now)
 	h.server.liveness.expireRecords(now)
+	h.server.liveness.recordOwnLag(h.server.group.Lag.GetLag(now))
 	h.server.ownership.registry.expireRecords(now)
 	ownership := h.server.ownership
 	ownership.ended.repeatReports(now, ownership.members.GetSnapshot(), h.server.group.SessionLifetime, ownership.sendReport)
