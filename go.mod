@@ -3,6 +3,8 @@ module github.com/liverelay/liverelay
 go 1.26.8
 
 require (
+	filippo.io/bigmod v0.1.0
+	filippo.io/nistec v0.0.4
 	github.com/Eyevinn/mp4ff v0.64.0
 	github.com/MicahParks/jwkset v0.11.4
 	github.com/abema/go-mp4 v1.8.0

@@ -62,6 +62,11 @@ func New(key *[KeySize]byte) (cipher.AEAD, error) {
 		return newStandard(key)
 	}
 	g := &vectorGCM{}
+	g.setKey(key)
+	return g, nil
+}
+
+func (g *vectorGCM) setKey(key *[KeySize]byte) {
 	expandKey(key, &g.roundKeys)
 	var hashKey, zero block
 	// The tag of an empty message is the key stream block of firstCounter.
@@ -75,7 +80,6 @@ func New(key *[KeySize]byte) (cipher.AEAD, error) {
 		g.hashData(&power, zero[:])
 	}
 	g.highestPower = power
-	return g, nil
 }
 
 func (g *vectorGCM) hashData(state *fieldElement, data []byte) {

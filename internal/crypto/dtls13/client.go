@@ -74,8 +74,9 @@ func (c *Client) HandleFlight(flight []byte, verifyCertificate CertificateVerifi
 	if !ok || share == nil {
 		return nil, errServerHello
 	}
-	schedule, err := newKeySchedule(&c.earlySecret, &c.share, share, c.hello[plaintextHeaderSize+messageHeaderSize:], serverHello)
-	if err != nil {
+	var schedule keySchedule
+	clientHello := c.hello[plaintextHeaderSize+messageHeaderSize:]
+	if err := schedule.start(&c.earlySecret, c.share.computeSecret(share), clientHello, serverHello); err != nil {
 		return nil, err
 	}
 	messages, err := openMessages(input, &schedule.serverSecret)
@@ -92,7 +93,7 @@ func (c *Client) HandleFlight(flight []byte, verifyCertificate CertificateVerifi
 	}
 	schedule.addMessage(typeEncryptedExtensions, body)
 	if !c.usePSK {
-		if err := authenticateServer(&messages, schedule, verifyCertificate); err != nil {
+		if err := authenticateServer(&messages, &schedule, verifyCertificate); err != nil {
 			return nil, err
 		}
 	}
@@ -158,9 +159,9 @@ func authenticateServer(messages *cryptobyte.String, schedule *keySchedule, veri
 	if err != nil {
 		return err
 	}
-	fields := body
+	fields, signedHash := body, schedule.getSignedHash()
 	if !readExpected(&fields, signatureECDSAP256) || !fields.ReadUint16LengthPrefixed(&signature) || !fields.Empty() ||
-		!ecdsa.VerifyASN1(key, schedule.getSignedHash(), signature) {
+		!ecdsa.VerifyASN1(key, signedHash[:], signature) {
 		return errBadSignature
 	}
 	schedule.addMessage(typeCertificateVerify, body)

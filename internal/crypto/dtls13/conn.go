@@ -39,12 +39,6 @@ type Conn struct {
 // IsEstablished reports whether the peer's Finished has been verified.
 func (c *Conn) IsEstablished() bool { return c.established }
 
-// ReleaseCiphers frees up to 3 kB of expanded keys, which the next record computes again. Call it after each exchange:
-// a handshake has about ten records, and the rest of a session a few each minute.
-func (c *Conn) ReleaseCiphers() {
-	c.finishedKeys.ciphers, c.readKeys.ciphers, c.writeKeys.ciphers = nil, nil, nil
-}
-
 // ExportKeyingMaterial is the exporter of RFC 8446, section 7.5, with an empty context. On a server it
 // works before the client's Finished.
 func (c *Conn) ExportKeyingMaterial(label string, length int) ([]byte, error) {

@@ -231,8 +231,9 @@ func FuzzEncryptedMessages(f *testing.F) {
 	requireNoError(f, err)
 	records := cryptobyte.String(flight)
 	serverHello, _ := readPlaintextRecord(&records, typeServerHello)
-	schedule, err := newKeySchedule(&certificateEarlySecret, &client.share, client.parseServerHello(serverHello), hello.body, serverHello)
-	requireNoError(f, err)
+	var schedule keySchedule
+	sharedSecret := client.share.computeSecret(client.parseServerHello(serverHello))
+	requireNoError(f, schedule.start(&certificateEarlySecret, sharedSecret, hello.body, serverHello))
 	seed, err := openMessages(records, &schedule.serverSecret)
 	requireNoError(f, err)
 	f.Add([]byte(seed))

@@ -11,8 +11,8 @@ func TestKeyScheduleMatchesFixedVectors(t *testing.T) {
 	earlySecret := extractEarlySecret(bytes.Repeat([]byte{2}, 32))
 	share := keyShare{private: [32]byte(bytes.Repeat([]byte{1}, 32))}
 	basePoint := [32]byte{9}
-	schedule, err := newKeySchedule(&earlySecret, &share, basePoint[:], []byte("client hello"), []byte("server hello"))
-	requireNoError(t, err)
+	var schedule keySchedule
+	requireNoError(t, schedule.start(&earlySecret, share.computeSecret(basePoint[:]), []byte("client hello"), []byte("server hello")))
 	binder := computeBinder(&earlySecret, []byte("client hello"), len("hello"))
 	conn := schedule.makeConn(true)
 	material, err := conn.ExportKeyingMaterial(srtpLabel, 40)

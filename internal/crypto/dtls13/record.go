@@ -2,7 +2,6 @@ package dtls13
 
 import (
 	"crypto/aes"
-	"crypto/cipher"
 	"crypto/subtle"
 	"encoding/binary"
 	"errors"
@@ -92,7 +91,8 @@ func readEncryptedRecord(input *cryptobyte.String) (encryptedRecord, error) {
 	return record, nil
 }
 
-// trafficKeys protects one direction of one epoch.
+// trafficKeys protects one direction of one epoch. Each record expands the keys again: a handshake has about ten
+// records, and the rest of a session a few each minute.
 type trafficKeys struct {
 	key, sequenceKey [16]byte
 	iv               [nonceSize]byte
@@ -101,8 +101,6 @@ type trafficKeys struct {
 	nextSequence uint64
 	// Bit i of openedMask is set if record nextSequence-1-i was opened.
 	openedMask uint64
-	// ciphers is nil until a record needs it.
-	ciphers *recordCiphers
 }
 
 func deriveTrafficKeys(trafficSecret *digest, epoch uint8) trafficKeys {
@@ -113,29 +111,19 @@ func deriveTrafficKeys(trafficSecret *digest, epoch uint8) trafficKeys {
 	return keys
 }
 
-// recordCiphers holds expanded keys, which take 1 kB.
-type recordCiphers struct {
-	aead           cipher.AEAD
-	sequenceCipher cipher.Block
+func (k *trafficKeys) makeNonce(sequence uint64) aesgcm.Nonce {
+	nonce := k.iv
+	binary.BigEndian.PutUint64(nonce[4:], binary.BigEndian.Uint64(nonce[4:])^sequence)
+	return nonce
 }
 
-// expandKeys ignores errors that only a wrong key size causes.
-func (k *trafficKeys) expandKeys() (aead cipher.AEAD, sequenceCipher cipher.Block) {
-	if k.ciphers == nil {
-		aead, _ = aesgcm.New(&k.key)
-		sequenceCipher, _ = aes.NewCipher(k.sequenceKey[:])
-		k.ciphers = &recordCiphers{aead, sequenceCipher}
-	}
-	return k.ciphers.aead, k.ciphers.sequenceCipher
-}
-
-func (k *trafficKeys) appendNonce(dst []byte, sequence uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(dst, k.iv[:4]...), binary.BigEndian.Uint64(k.iv[4:])^sequence)
+// computeSequenceMask returns what encrypts the record number of ciphertext (RFC 9147, section 4.2.3).
+func (k *trafficKeys) computeSequenceMask(ciphertext []byte) [aes.BlockSize]byte {
+	return aesgcm.EncryptBlock(&k.sequenceKey, [aes.BlockSize]byte(ciphertext))
 }
 
 // sealRecord appends a record under the next record number.
 func (k *trafficKeys) sealRecord(dst []byte, contentType uint8, content []byte) []byte {
-	aead, sequenceCipher := k.expandKeys()
 	record := slices.Grow(dst, RecordOverhead+len(content))
 	record = append(record, headerFixedBits|headerLongSequence|headerHasLength|k.epoch)
 	record = binary.BigEndian.AppendUint16(record, uint16(k.nextSequence))
@@ -143,29 +131,25 @@ func (k *trafficKeys) sealRecord(dst []byte, contentType uint8, content []byte) 
 	header := record[len(dst):]
 	inner := append(append(record[len(record):], content...), contentType)
 
-	var scratch [aes.BlockSize]byte
-	ciphertext := aead.Seal(inner[:0], k.appendNonce(scratch[:0], k.nextSequence), inner, header)
+	ciphertext := aesgcm.SealOnce(&k.key, k.makeNonce(k.nextSequence), inner[:0], inner, header)
 	k.nextSequence++
-	sequenceCipher.Encrypt(scratch[:], ciphertext)
-	subtle.XORBytes(header[1:3], header[1:3], scratch[:])
+	mask := k.computeSequenceMask(ciphertext)
+	subtle.XORBytes(header[1:3], header[1:3], mask[:])
 	return record[:len(record)+len(ciphertext)]
 }
 
 // openRecord returns the record's content in a new slice. contentType is 0 for a record that was
 // opened before or is older than the replay window.
 func (k *trafficKeys) openRecord(record encryptedRecord) (contentType uint8, content []byte, err error) {
-	aead, sequenceCipher := k.expandKeys()
-	buffer := make([]byte, 2*aes.BlockSize+len(record.ciphertext)-tagSize)
-	scratch := buffer[:aes.BlockSize]
-	header := append(buffer[aes.BlockSize:aes.BlockSize], record.header...)
-	sequenceCipher.Encrypt(scratch, record.ciphertext)
+	header := append(make([]byte, 0, len(record.header)+len(record.ciphertext)-tagSize), record.header...)
+	mask := k.computeSequenceMask(record.ciphertext)
 	var truncated uint64
 	for index := range record.sequenceSize {
-		header[1+index] ^= scratch[index]
+		header[1+index] ^= mask[index]
 		truncated = truncated<<8 | uint64(header[1+index])
 	}
 	sequence := extendSequence(k.nextSequence, truncated, 8*record.sequenceSize)
-	content, err = aead.Open(buffer[2*aes.BlockSize:][:0], k.appendNonce(scratch[:0], sequence), record.ciphertext, header)
+	content, err = aesgcm.OpenOnce(&k.key, k.makeNonce(sequence), header[len(header):], record.ciphertext, header)
 	if err != nil {
 		return 0, nil, errRecordIntegrity
 	}

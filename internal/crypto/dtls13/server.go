@@ -1,17 +1,20 @@
 package dtls13
 
 import (
-	"crypto"
 	"crypto/ecdsa"
-	"crypto/elliptic"
 	"crypto/hmac"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/liverelay/liverelay/internal/crypto/p256sign"
+	"github.com/liverelay/liverelay/internal/crypto/x25519batch"
 )
+
+// MaxBatchSize is the most offers for one call of Server.Accept.
+const MaxBatchSize = x25519batch.LaneCount
 
 var (
 	// ErrBadBinder means that the ClientHello was not made with the expected PSK.
@@ -29,40 +32,97 @@ type clientHello struct {
 	body, share []byte
 }
 
-// AcceptFull answers a ClientHello datagram with a handshake that the leaf of certificate
-// authenticates. It retains no argument.
-func AcceptFull(datagram []byte, certificate *tls.Certificate) (conn *Conn, serverFlight []byte, err error) {
-	hello, err := parseClientHello(datagram)
-	if err != nil {
-		return nil, nil, err
-	}
-	var algorithms cryptobyte.String
-	if !hello.signatureAlgorithms.ReadUint16LengthPrefixed(&algorithms) || !containsValue(algorithms, signatureECDSAP256) {
-		return nil, nil, errSignatureAlgorithm
-	}
-	key, ok := certificate.PrivateKey.(*ecdsa.PrivateKey)
-	if !ok || key.Curve != elliptic.P256() || len(certificate.Certificate) == 0 {
-		return nil, nil, errCertificateKey
-	}
-	return answerHello(&hello, &certificateEarlySecret, certificate.Certificate[0], key)
+// Offer is a ClientHello datagram, and the server's answer to it.
+type Offer struct {
+	ClientHello []byte
+	// PSK is the external PSK of the ClientHello's first identity. If it is nil, the certificate authenticates the server.
+	PSK []byte
+
+	// Server.Accept sets either Conn and ServerFlight, or Err.
+	Conn         *Conn
+	ServerFlight []byte
+	Err          error
 }
 
-// AcceptPSK answers a ClientHello datagram whose first identity is the external PSK psk. It checks the
-// binder before any public-key work, and retains no argument.
+// IsAnswered reports whether Server.Accept has had the offer.
+func (o *Offer) IsAnswered() bool { return o.Conn != nil || o.Err != nil }
+
+// Server answers ClientHellos. The zero value is ready. It is not safe for concurrent use.
+type Server struct {
+	responder x25519batch.Responder
+	// signer has the key of certificate.
+	certificate *tls.Certificate
+	signer      *p256sign.Signer
+	// These are reused for each flight.
+	schedule              keySchedule
+	serverHello, messages []byte
+}
+
+// Accept answers up to MaxBatchSize offers, which costs less than answering each alone. The leaf of certificate
+// authenticates those without a PSK. It checks a binder before any public-key work for its offer.
+func (s *Server) Accept(certificate *tls.Certificate, offers ...*Offer) {
+	type validOffer struct {
+		*Offer
+		body        []byte
+		earlySecret digest
+	}
+	validOffers := make([]validOffer, 0, MaxBatchSize)
+	exchanges := make([]x25519batch.Exchange, 0, MaxBatchSize)
+	for _, offer := range offers {
+		hello, err := parseClientHello(offer.ClientHello)
+		earlySecret := certificateEarlySecret
+		if err == nil && offer.PSK != nil {
+			earlySecret = extractEarlySecret(offer.PSK)
+			err = hello.checkPSK(&earlySecret)
+		} else if err == nil {
+			err = errors.Join(hello.checkSignatureAlgorithms(), s.setCertificate(certificate))
+		}
+		if offer.Err = err; err == nil {
+			validOffers = append(validOffers, validOffer{offer, hello.body, earlySecret})
+			exchanges = append(exchanges, x25519batch.Exchange{PeerPublic: x25519batch.Key(hello.share)})
+		}
+	}
+	s.responder.Respond(exchanges)
+	for index, offer := range validOffers {
+		s.serverHello = appendServerHello(s.serverHello[:0], exchanges[index].Public[:], offer.PSK != nil)
+		if offer.Err = s.schedule.start(&offer.earlySecret, exchanges[index].Secret, offer.body, s.serverHello); offer.Err == nil {
+			offer.ServerFlight = s.buildFlight(offer.PSK == nil)
+			offer.Conn = s.schedule.makeConn(false)
+		}
+	}
+	s.schedule = keySchedule{transcript: s.schedule.transcript}
+}
+
+// AcceptFull answers one ClientHello without a PSK.
+func AcceptFull(datagram []byte, certificate *tls.Certificate) (conn *Conn, serverFlight []byte, err error) {
+	return acceptOffer(certificate, &Offer{ClientHello: datagram})
+}
+
+// AcceptPSK answers one ClientHello with the external PSK psk, which must not be nil.
 func AcceptPSK(datagram, psk []byte) (conn *Conn, serverFlight []byte, err error) {
-	hello, err := parseClientHello(datagram)
+	return acceptOffer(&tls.Certificate{}, &Offer{ClientHello: datagram, PSK: psk})
+}
+
+func acceptOffer(certificate *tls.Certificate, offer *Offer) (*Conn, []byte, error) {
+	var server Server
+	server.Accept(certificate, offer)
+	return offer.Conn, offer.ServerFlight, offer.Err
+}
+
+func (s *Server) setCertificate(certificate *tls.Certificate) error {
+	if certificate == s.certificate {
+		return nil
+	}
+	key, isECDSA := certificate.PrivateKey.(*ecdsa.PrivateKey)
+	if !isECDSA || len(certificate.Certificate) == 0 {
+		return errCertificateKey
+	}
+	signer, err := p256sign.NewSigner(key)
 	if err != nil {
-		return nil, nil, err
+		return errCertificateKey
 	}
-	earlySecret := extractEarlySecret(psk)
-	if !hello.verifyBinder(&earlySecret) {
-		return nil, nil, ErrBadBinder
-	}
-	var modes cryptobyte.String
-	if !hello.pskModes.ReadUint8LengthPrefixed(&modes) || !slices.Contains(modes, pskModeDHE) {
-		return nil, nil, errPSKMode
-	}
-	return answerHello(&hello, &earlySecret, nil, nil)
+	s.certificate, s.signer = certificate, signer
+	return nil
 }
 
 func parseClientHello(datagram cryptobyte.String) (clientHello, error) {
@@ -89,6 +149,25 @@ func parseClientHello(datagram cryptobyte.String) (clientHello, error) {
 	return hello, nil
 }
 
+func (h *clientHello) checkSignatureAlgorithms() error {
+	var algorithms cryptobyte.String
+	if !h.signatureAlgorithms.ReadUint16LengthPrefixed(&algorithms) || !containsValue(algorithms, signatureECDSAP256) {
+		return errSignatureAlgorithm
+	}
+	return nil
+}
+
+func (h *clientHello) checkPSK(earlySecret *digest) error {
+	if !h.verifyBinder(earlySecret) {
+		return ErrBadBinder
+	}
+	var modes cryptobyte.String
+	if !h.pskModes.ReadUint8LengthPrefixed(&modes) || !slices.Contains(modes, pskModeDHE) {
+		return errPSKMode
+	}
+	return nil
+}
+
 func (h *clientHello) verifyBinder(earlySecret *digest) bool {
 	var identities, binders, binder cryptobyte.String
 	data := h.preSharedKey
@@ -100,44 +179,32 @@ func (h *clientHello) verifyBinder(earlySecret *digest) bool {
 		hmac.Equal(binder, expected[:])
 }
 
-// answerHello builds the server flight. A nil key selects the PSK handshake.
-func answerHello(hello *clientHello, earlySecret *digest, leaf []byte, key *ecdsa.PrivateKey) (*Conn, []byte, error) {
-	var share keyShare
-	share.generateKey()
-	serverHello := appendServerHello(make([]byte, 0, 96), share.public[:], key == nil)
-	schedule, err := newKeySchedule(earlySecret, &share, hello.share, hello.body, serverHello)
-	if err != nil {
-		return nil, nil, err
-	}
-
-	messages := make([]byte, 0, 192+len(leaf))
+// buildFlight continues the schedule that has started with serverHello, up to the server's Finished.
+func (s *Server) buildFlight(hasCertificate bool) []byte {
+	s.messages = s.messages[:0]
 	var sequence uint16
 	addMessage := func(messageType uint8, body []byte) {
 		sequence++
-		messages = appendMessage(messages, messageType, sequence, body)
-		schedule.addMessage(messageType, messages[len(messages)-len(body):])
+		s.messages = appendMessage(s.messages, messageType, sequence, body)
+		s.schedule.addMessage(messageType, s.messages[len(s.messages)-len(body):])
 	}
 	var scratch [512]byte
 	addMessage(typeEncryptedExtensions, appendUseSRTP(appendUint16s(scratch[:0], uint16(4+len(useSRTPData)))))
-	if key != nil {
+	if hasCertificate {
 		// The request context and the entry's extension list are empty.
+		leaf := s.certificate.Certificate[0]
 		body := appendUint24(appendUint24(append(scratch[:0], 0), 3+len(leaf)+2), len(leaf))
 		addMessage(typeCertificate, append(append(body, leaf...), 0, 0))
-		// A nil source of randomness selects RFC 6979, which is faster than the hedged nonce. The signed
-		// hash covers the server's random, so no input repeats.
-		signature, err := key.Sign(nil, schedule.getSignedHash(), crypto.SHA256)
-		if err != nil {
-			return nil, nil, fmt.Errorf("dtls13: sign CertificateVerify: %w", err)
-		}
+		// The nonce is deterministic. The signed hash covers the server's random, so no input repeats.
+		signature := s.signer.AppendSignature(make([]byte, 0, p256sign.MaxSignatureSize), s.schedule.getSignedHash())
 		addMessage(typeCertificateVerify, append(appendUint16s(scratch[:0], signatureECDSAP256, uint16(len(signature))), signature...))
 	}
-	finished := computeFinished(&schedule.serverSecret, schedule.getHash())
+	finished := computeFinished(&s.schedule.serverSecret, s.schedule.getHash())
 	addMessage(typeFinished, finished[:])
 
-	flight := make([]byte, 0, plaintextHeaderSize+messageHeaderSize+len(serverHello)+RecordOverhead+len(messages))
-	flight = appendPlaintextRecord(flight, typeServerHello, serverHello)
-	keys := deriveTrafficKeys(&schedule.serverSecret, epochHandshake)
-	return schedule.makeConn(false), keys.sealRecord(flight, contentHandshake, messages), nil
+	flight := make([]byte, 0, plaintextHeaderSize+messageHeaderSize+len(s.serverHello)+RecordOverhead+len(s.messages))
+	keys := deriveTrafficKeys(&s.schedule.serverSecret, epochHandshake)
+	return keys.sealRecord(appendPlaintextRecord(flight, typeServerHello, s.serverHello), contentHandshake, s.messages)
 }
 
 func appendServerHello(dst, share []byte, usePSK bool) []byte {

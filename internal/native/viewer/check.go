@@ -110,7 +110,6 @@ func (c *connection) finishCheck(now time.Time, t *transaction, response *contro
 		e.reporter.confirmReport()
 	}
 	c.isConfirmed = true
-	c.dtls.ReleaseCiphers()
 	c.helloParts = nil
 	c.relayAddresses = grant.RelayAddresses
 	c.confirmedCounter = t.request.Counter

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/pass"
+	"github.com/liverelay/liverelay/internal/crypto/dtls13"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
@@ -51,10 +52,11 @@ type handshake struct {
 
 // attempt is the data of an unfinished handshake. It is also the reply cache for copies of the first request.
 type attempt struct {
-	deadline    time.Time
-	key         control.Key
-	clientHello []byte
-	maxBitrate  int
+	deadline time.Time
+	key      control.Key
+	// offer may have its answer before its turn in the queue, from the batch of an earlier handshake.
+	offer      dtls13.Offer
+	maxBitrate int
 	// answer is the server flight without a challenge, or the rejection.
 	answer          control.Response
 	unansweredCount int
@@ -68,7 +70,7 @@ type attempt struct {
 // newHandshake returns the queued handshake of a request that key has authenticated.
 func newHandshake(now time.Time, kind handshakeKind, request inboundRequest, key control.Key) handshake {
 	return handshake{kind: kind, transaction: request.Transaction, attempt: &attempt{
-		deadline: now.Add(handshakeTimeout), key: key, clientHello: bytes.Clone(request.DTLS), unansweredCount: 1,
+		deadline: now.Add(handshakeTimeout), key: key, offer: dtls13.Offer{ClientHello: bytes.Clone(request.DTLS)}, unansweredCount: 1,
 		maxBitrate: int(request.MaxBitrate),
 	}}
 }
@@ -111,7 +113,7 @@ func (h *handshake) hasTimedOut(now time.Time) bool {
 
 // isCopy reports whether request repeats the first request of an unfinished handshake.
 func (h *handshake) isCopy(request inboundRequest, key control.Key) bool {
-	return h.state != handshakeFinished && h.key == key && bytes.Equal(h.clientHello, request.DTLS)
+	return h.state != handshakeFinished && h.key == key && bytes.Equal(h.offer.ClientHello, request.DTLS)
 }
 
 // buildAnswer returns the server flight with challenge, or the rejection.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/availability"
-	"github.com/liverelay/liverelay/internal/crypto/dtls13"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/native/sender"
@@ -32,8 +31,8 @@ type resumeAttempt struct {
 }
 
 // handleResume runs the steps that precede public-key work: the reply cache, integrity and target,
-// expiry and access, and admission. acceptResume then checks the PSK binder and calls the store. A
-// request that fails before that call spends no ticket.
+// expiry and access, and admission. RunHandshakes then checks the PSK binder, and acceptResume calls
+// the store. A request that fails before that call spends no ticket.
 func (h *Handler) handleResume(now time.Time, request inboundRequest) {
 	if c := h.attempts[request.Transaction]; c != nil {
 		switch {
@@ -64,6 +63,7 @@ func (h *Handler) handleResume(now time.Time, request inboundRequest) {
 	c.handshake.resume = &resumeAttempt{
 		resume, request.RTT, bytes.Clone(request.Continuation), request.PreviousRelays, request.Condition, now,
 	}
+	c.handshake.offer.PSK = c.handshake.resume.psk[:]
 	if hasSlot := c.session.AcquireSlot(); !hasSlot {
 		c.refuseAttempt(now)
 		return
@@ -116,17 +116,8 @@ func (h *Handler) refuseResume(now time.Time, request inboundRequest, tickets *a
 	}
 }
 
-// acceptResume does the public-key work of a queued resume, and holds the server flight until the
-// store answers.
-func (c *connection) acceptResume(now time.Time) {
-	dtls, flight, err := dtls13.AcceptPSK(c.handshake.clientHello, c.handshake.resume.psk[:])
-	if err == nil {
-		err = c.adoptHandshake(dtls, flight)
-	}
-	if err != nil {
-		c.failHandshake(now)
-		return
-	}
+// acceptResume redeems the ticket of a queued resume, and holds the server flight until the store answers.
+func (c *connection) acceptResume() {
 	tickets := &c.handshake.resume.tickets
 	nextWindow := c.session.planTickets()
 	nextWindow.StoreGeneration = tickets.StoreGeneration

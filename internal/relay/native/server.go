@@ -19,6 +19,7 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/crypto/dtls13"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/relay/shard"
@@ -95,6 +96,7 @@ type Handler struct {
 	leaveTransaction control.TransactionID
 
 	handshakes admission.HandshakeQueue[*connection]
+	dtls       dtls13.Server
 	refusals   recentRefusals
 	// unfinishedJoinCount counts the joins that are queued or wait for their token.
 	unfinishedJoinCount int
