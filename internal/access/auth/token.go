@@ -3,8 +3,6 @@ package auth
 
 import (
 	"crypto/sha256"
-	"encoding/base64"
-	"encoding/json"
 	"fmt"
 	"strings"
 	"time"
@@ -54,22 +52,10 @@ func HashClaim(value string) [16]byte {
 	return [16]byte(digest[:16])
 }
 
-// ParseIdentity returns the identity of a JWT without verifying it. Every join with a pass calls it, so it decodes only
-// the payload.
+// ParseIdentity returns the identity of a JWT without verifying it.
 func ParseIdentity(token string) (Identity, error) {
-	segments := strings.SplitN(token, ".", 4)
-	if len(segments) != 3 {
-		return Identity{}, fmt.Errorf("%w: expected 3 segments", ErrTokenInvalid)
-	}
-	var claims jwtClaims
-	payload, err := base64.RawURLEncoding.DecodeString(segments[1])
-	if err == nil {
-		err = json.Unmarshal(payload, &claims)
-	}
-	if err != nil {
-		return Identity{}, fmt.Errorf("%w: %w", ErrTokenInvalid, err)
-	}
-	return computeIdentity(token, &claims), nil
+	content, _, err := parseUnverifiedJWT(token)
+	return content.Identity, err
 }
 
 // ParseCredential reads a JWT, a compact token or a whole stream key without verifying it, for use in a revocation.

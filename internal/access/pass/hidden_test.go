@@ -1,7 +1,7 @@
 package pass
 
 import (
-	"encoding/json"
+	"crypto/sha256"
 	"testing"
 	"time"
 
@@ -26,20 +26,20 @@ func TestPassesAndTicketsKeepTheHiddenClaim(t *testing.T) {
 	}
 }
 
-// MatchToken checks no signature, so a viewer could otherwise add the claim.
-func TestPassMatchesNoTokenWithAnotherHiddenClaim(t *testing.T) {
-	signer, expiry := authtest.New(t).Signer, time.Now().Add(time.Hour)
-	for value, expected := range map[string]bool{"true": false, "false": true, `{"true": 1}`: true} {
-		token, err := signer.SignToken(auth.Claims{
-			Show: "show", Role: auth.RoleViewer, TokenID: "id", Additional: map[string]json.RawMessage{"hidden": json.RawMessage(value)},
-		})
-		if err != nil {
-			t.Fatal(err)
-		}
-		identity, _ := auth.ParseIdentity(token)
-		content := Pass{Identity: auth.Identity{TokenIDHash: auth.HashClaim("id"), IssuedAt: identity.IssuedAt}, Expiry: expiry}
-		if _, isMatch := content.MatchToken(token, time.Now()); isMatch != expected {
-			t.Errorf("hidden = %s: isMatch = %t, expected %t", value, isMatch, expected)
-		}
+// MatchToken checks no signature, so it must take no claim from the token.
+func TestPassMatchesOnlyItsOwnToken(t *testing.T) {
+	keyring, content := authtest.New(t).Keyring, newPass("192.0.2.7")
+	const token = "header.payload.signature"
+	content.Identity.TokenHash = sha256.Sum256([]byte(token))
+	sealed, _ := content.Seal(keyring)
+	opened, _, err := Open(keyring, sealed, content.Show, issueTime)
+	if identity, isMatch := opened.MatchToken(token, issueTime); err != nil || !isMatch || identity != content.Identity {
+		t.Errorf("MatchToken = %+v, %t (error %v), expected %+v", identity, isMatch, err, content.Identity)
+	}
+	if _, isMatch := opened.MatchToken("header.hiddenpayload.signature", issueTime); isMatch {
+		t.Error("the pass matches another token")
+	}
+	if _, isMatch := opened.MatchToken(token, content.Expiry); isMatch {
+		t.Error("the pass matches at its expiry")
 	}
 }

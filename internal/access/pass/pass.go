@@ -5,11 +5,12 @@ package pass
 import (
 	"crypto/cipher"
 	"crypto/rand"
+	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
-	"slices"
 	"time"
 
 	"golang.org/x/crypto/chacha20poly1305"
@@ -21,26 +22,17 @@ import (
 )
 
 // A sealed pass is the version (1), the nonce (12), the ciphertext (52) and the tag (16). The show name is the
-// associated data. The nonce is the issue time and 8 random bytes, so only passes of the same second can collide:
-// once in 45,000 years at 5,000 passes a second. binding.go derives 7 of those bytes. In boundVersion, which is only
-// read, the token's signing key instead precedes the show name.
+// associated data. The nonce is the issue time (4), a random byte, and the start of the content under a mask, which is
+// a MAC of all the rest. So only passes of the same second can collide, and no more often than with 8 random bytes:
+// once in 45,000 years at 5,000 passes a second. content.go has the fields.
 const (
-	version      = 1
-	boundVersion = 2
+	version      = 3
 	headerSize   = 1 + chacha20poly1305.NonceSize
-
-	// The offsets in the plaintext, which starts with the expiry.
-	tokenIDOffset  = 4
-	subjectOffset  = tokenIDOffset + 16
-	issuedAtOffset = subjectOffset + 16
-	networkOffset  = issuedAtOffset + 8
-	plaintextSize  = networkOffset + 8
+	maskedSize   = 7
+	maskedOffset = headerSize - maskedSize
 
 	// Size is the size of a sealed pass.
-	Size = headerSize + plaintextSize + chacha20poly1305.Overhead
-
-	// ipv4Marker precedes an IPv4 address. As the start of a /64 it is multicast, which is never a source.
-	ipv4Marker = 0xFFFF_FFFF
+	Size = maskedOffset + contentSize + chacha20poly1305.Overhead
 )
 
 // The errors of Open.
@@ -62,29 +54,19 @@ type Pass struct {
 	Address netip.Addr
 	// SigningKey is that of the token. If it is zero, the pass is bound to no key.
 	SigningKey auth.KeyFingerprint
-	// remainder is the number of seconds by which the token outlasts Expiry. Open sets it.
-	remainder int64
+	// Open sets these. remainder is the number of seconds by which the token outlasts Expiry.
+	remainder        int64
+	tokenFingerprint tokenFingerprint
 }
 
 // Seal encrypts p under the region's current key. sealed may travel in clear text. secret proves possession, and
 // may travel only inside TLS.
 func (p *Pass) Seal(keyring *auth.Keyring) (sealed []byte, secret control.Key) {
-	buffer := append(make([]byte, 0, Size), version)
-	buffer = binary.BigEndian.AppendUint32(buffer, uint32(p.IssueTime.Unix()))
-	rand.Read(buffer[len(buffer):headerSize])
-	buffer = binary.BigEndian.AppendUint32(buffer[:headerSize], uint32(p.Expiry.Unix()))
-	buffer = append(buffer, p.Identity.TokenIDHash[:]...)
-	buffer = append(buffer, p.Identity.SubjectHash[:]...)
-	buffer = binary.BigEndian.AppendUint64(buffer, p.Identity.EncodeIssuedAt())
-	buffer = appendNetwork(buffer, p.Address)
+	buffer := binary.BigEndian.AppendUint32(append(make([]byte, 0, Size), version), uint32(p.IssueTime.Unix()))
+	rand.Read(buffer[len(buffer):maskedOffset])
+	buffer = p.appendContent(buffer[:maskedOffset])
 	key := keyring.DerivedKeys(auth.PurposePass)[0]
-	unmasked := binding(buffer[bindingOffset:])
-	unmasked[0] = 0 // An unbound pass has no marker.
-	if p.SigningKey != (auth.KeyFingerprint{}) {
-		unmasked = makeBinding(p.SigningKey, p.Identity.ExpiresAt-p.Expiry.Unix())
-	}
-	masked := unmasked.toggleMask(key, buffer, buffer[headerSize:], p.Show)
-	copy(buffer[bindingOffset:], masked[:])
+	toggleMask(key, buffer, p.Show)
 	sealed = newCipher(key).Seal(buffer[:headerSize], buffer[1:headerSize], buffer[headerSize:], []byte(p.Show))
 	return sealed, deriveKey(key, sealed)
 }
@@ -94,18 +76,24 @@ func (p *Pass) Seal(keyring *auth.Keyring) (sealed []byte, secret control.Key) {
 func Open(
 	keyring *auth.Keyring, sealed []byte, show string, wallTime time.Time, signingKeys ...auth.KeyFingerprint,
 ) (Pass, control.Key, error) {
-	if len(sealed) != Size || sealed[0] != version && sealed[0] != boundVersion {
+	if len(sealed) != Size || sealed[0] != version {
 		return Pass{}, control.Key{}, ErrInvalid
 	}
-	if sealed[0] == version {
-		return openWithAssociatedData(keyring, sealed, show, wallTime, []byte(show), signingKeys)
-	}
-	for _, signingKey := range signingKeys {
-		// No show name has a zero byte, so no pass opens as one of version 1 for another show.
-		associatedData := slices.Concat([]byte{0}, signingKey[:], []byte(show))
-		opened, secret, err := openWithAssociatedData(keyring, sealed, show, wallTime, associatedData, signingKeys)
-		if !errors.Is(err, ErrInvalid) {
-			return opened, secret, err
+	header := append(make([]byte, 0, Size), sealed[:headerSize]...)
+	for _, key := range keyring.DerivedKeys(auth.PurposePass) {
+		buffer, err := newCipher(key).Open(header, sealed[1:headerSize], sealed[headerSize:], []byte(show))
+		if err != nil {
+			continue
+		}
+		toggleMask(key, buffer, show)
+		opened := Pass{Show: show, IssueTime: parseTime(sealed[1:])}
+		switch isAccepted := opened.parseContent(buffer[maskedOffset:], signingKeys); {
+		case !isAccepted:
+			return Pass{}, control.Key{}, errSigningKey
+		case !wallTime.Before(opened.Expiry):
+			return Pass{}, control.Key{}, ErrExpired
+		default:
+			return opened, deriveKey(key, sealed), nil
 		}
 	}
 	return Pass{}, control.Key{}, ErrInvalid
@@ -117,56 +105,27 @@ func OpenWithVerifier(
 	keyring *auth.Keyring, verifier *auth.TokenVerifier, sealed []byte, show string, wallTime time.Time,
 ) (Pass, control.Key, error) {
 	opened, secret, err := Open(keyring, sealed, show, wallTime, verifier.ListSigningKeys()...)
-	if errors.Is(err, errSigningKey) || errors.Is(err, ErrInvalid) && len(sealed) == Size && sealed[0] == boundVersion {
+	if errors.Is(err, errSigningKey) {
 		verifier.RequestKeyRefresh()
 	}
 	return opened, secret, err
 }
 
-func openWithAssociatedData(
-	keyring *auth.Keyring, sealed []byte, show string, wallTime time.Time,
-	associatedData []byte, signingKeys []auth.KeyFingerprint,
-) (Pass, control.Key, error) {
-	nonce := sealed[1:headerSize]
-	for _, key := range keyring.DerivedKeys(auth.PurposePass) {
-		plaintext, err := newCipher(key).Open(nil, nonce, sealed[headerSize:], associatedData)
-		if err != nil {
-			continue
-		}
-		signingKey, remainder, isAccepted := binding(sealed[bindingOffset:]).toggleMask(key, sealed, plaintext, show).
-			findSigningKey(signingKeys)
-		if !isAccepted {
-			return Pass{}, control.Key{}, errSigningKey
-		}
-		issuedAt, isHidden := auth.DecodeIssuedAt(binary.BigEndian.Uint64(plaintext[issuedAtOffset:]))
-		opened := Pass{
-			Show: show, SigningKey: signingKey, remainder: remainder,
-			Identity: auth.Identity{
-				TokenIDHash: [16]byte(plaintext[tokenIDOffset:]),
-				SubjectHash: [16]byte(plaintext[subjectOffset:]),
-				IssuedAt:    issuedAt,
-				IsHidden:    isHidden,
-			},
-			IssueTime: parseTime(nonce),
-			Expiry:    parseTime(plaintext),
-			Address:   parseNetwork(plaintext[networkOffset:]),
-		}
-		if !wallTime.Before(opened.Expiry) {
-			return Pass{}, control.Key{}, ErrExpired
-		}
-		return opened, deriveKey(key, sealed), nil
-	}
-	return Pass{}, control.Key{}, ErrInvalid
+// toggleMask masks or unmasks the start of the content, in a pass that is not encrypted.
+func toggleMask(regionKey, buffer []byte, show string) {
+	// No sealed pass starts with this label, so the mask is not the secret of any.
+	input := append(append(make([]byte, 0, 2*Size), "mask"...), buffer[:maskedOffset]...)
+	mask := deriveKey(regionKey, append(append(input, buffer[headerSize:]...), show...))
+	subtle.XORBytes(buffer[maskedOffset:], buffer[maskedOffset:headerSize], mask[:])
 }
 
-// MatchToken returns the identity of token if the pass is unexpired and was issued for a token with that identity. It
-// checks no signature: the issuer has, and the pass itself states the show, the role and all that grants access.
-// A forged exp claim changes only whether a revocation that covers the token is extended.
+// MatchToken returns the identity of token if the pass is unexpired and was issued for that text. The issuer has
+// verified the token, and the pass states all that grants access. A pass with its secret opens a session without any
+// token in a browser, so the short fingerprint only has to tell an app's other tokens from this one.
 func (p *Pass) MatchToken(token string, wallTime time.Time) (auth.Identity, bool) {
-	identity, err := auth.ParseIdentity(token)
-	expected := p.Identity
-	expected.TokenHash, expected.ExpiresAt = identity.TokenHash, identity.ExpiresAt
-	return identity, err == nil && identity == expected && wallTime.Before(p.Expiry)
+	identity := p.Identity
+	identity.TokenHash = sha256.Sum256([]byte(token))
+	return identity, tokenFingerprint(identity.TokenHash[:]) == p.tokenFingerprint && wallTime.Before(p.Expiry)
 }
 
 // MakeSessionIdentity returns identity with the token's signing key and expiry.
@@ -200,20 +159,3 @@ func newCipher(regionKey []byte) cipher.AEAD {
 }
 
 func parseTime(input []byte) time.Time { return time.Unix(int64(binary.BigEndian.Uint32(input)), 0) }
-
-func appendNetwork(output []byte, address netip.Addr) []byte {
-	if address.Unmap().Is4() {
-		return append(binary.BigEndian.AppendUint32(output, ipv4Marker), address.Unmap().AsSlice()...)
-	}
-	bytes := address.As16()
-	return append(output, bytes[:8]...)
-}
-
-func parseNetwork(input []byte) netip.Addr {
-	if binary.BigEndian.Uint32(input) == ipv4Marker {
-		return netip.AddrFrom4([4]byte(input[4:]))
-	}
-	var bytes [16]byte
-	copy(bytes[:], input)
-	return netip.AddrFrom16(bytes)
-}

@@ -11,6 +11,7 @@ import (
 	"github.com/liverelay/liverelay/internal/access/addressproof"
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
+	"github.com/liverelay/liverelay/internal/native/control"
 )
 
 var issueTime = time.Unix(1_800_000_000, 0)
@@ -34,8 +35,13 @@ func TestOpenReversesSeal(t *testing.T) {
 		if err != nil || opened != expected || secret != expectedSecret {
 			t.Errorf("Open = %+v, %v, expected %+v with the same secret", opened, err, expected)
 		}
-		if _, otherSecret := expected.Seal(keyring); otherSecret == secret {
-			t.Error("two passes share a secret")
+		secrets := map[control.Key]bool{}
+		for range 64 {
+			_, otherSecret := expected.Seal(keyring)
+			secrets[otherSecret] = true
+		}
+		if len(secrets) < 16 { // They differ by a random byte, which gives 57 on average.
+			t.Errorf("64 passes of one content have %d secrets, expected at least 16", len(secrets))
 		}
 	}
 }
@@ -84,20 +90,20 @@ func TestVerifyAddress(t *testing.T) {
 	}
 }
 
-func TestBoundPassHasVersion1AndNeedsItsSigningKey(t *testing.T) {
-	keyring, expected, otherKey := authtest.New(t).Keyring, newPass("192.0.2.7"), auth.KeyFingerprint{1, 2, 4}
+func TestBoundPassNeedsItsSigningKey(t *testing.T) {
+	keyring, expected, otherKey := authtest.New(t).Keyring, newPass("192.0.2.7"), auth.KeyFingerprint{1, 3}
 	expected.SigningKey = auth.KeyFingerprint{1, 2, 3}
 	sealed, _ := expected.Seal(keyring)
 	opened, _, err := Open(keyring, sealed, "demo", issueTime, otherKey, expected.SigningKey)
-	if err != nil || opened != expected || sealed[0] != version {
-		t.Errorf("Open = %+v, %v for version %d, expected %+v for version 1", opened, err, sealed[0], expected)
+	if err != nil || opened != expected {
+		t.Errorf("Open = %+v, %v, expected %+v", opened, err, expected)
 	}
 	if _, _, err := Open(keyring, sealed, "demo", issueTime, otherKey); !errors.Is(err, ErrInvalid) {
 		t.Errorf("without its signing key: error %v", err)
 	}
 }
 
-// With only the 16 random bits, about 760 pairs of these passes would collide.
+// With only the random byte, most of these passes would collide.
 func TestBoundPassesOfOneSecondHaveDistinctNonces(t *testing.T) {
 	keyring, nonces := authtest.New(t).Keyring, map[string]bool{}
 	for index := range 10_000 {
@@ -112,19 +118,6 @@ func TestBoundPassesOfOneSecondHaveDistinctNonces(t *testing.T) {
 			t.Fatalf("pass %d repeats a nonce", index)
 		}
 		nonces[string(sealed[:headerSize])] = true
-	}
-}
-
-func TestOpenReadsBoundVersion(t *testing.T) {
-	keyring, content, signingKey := authtest.New(t).Keyring, newPass("192.0.2.7"), auth.KeyFingerprint([]byte("the key."))
-	sealed, _ := content.Seal(keyring)
-	aead, nonce := newCipher(keyring.DerivedKeys(auth.PurposePass)[0]), sealed[1:headerSize]
-	plaintext, _ := aead.Open(nil, nonce, sealed[headerSize:], []byte("demo"))
-	sealed = aead.Seal(append([]byte{boundVersion}, nonce...), nonce, plaintext, []byte("\x00the key.demo"))
-	for key, expected := range map[auth.KeyFingerprint]error{signingKey: nil, {1}: ErrInvalid} {
-		if _, _, err := Open(keyring, sealed, "demo", issueTime, key); !errors.Is(err, expected) {
-			t.Errorf("key %x: error %v, expected %v", key, err, expected)
-		}
 	}
 }
 

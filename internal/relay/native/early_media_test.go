@@ -134,8 +134,9 @@ func TestPassVouchesOnlyForItsOwnIdentity(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, 1)
 			v := h.newViewerOf("user")
-			v.acceptFlight(v.send(v.buildPassJoin()))
 			parts := strings.Split(v.token, ".")
+			v.token = parts[0] + "." + parts[1] + ".AAAA" // Only the pass can admit it.
+			v.acceptFlight(v.send(v.buildPassJoin()))
 			claims := string(must(base64.RawURLEncoding.DecodeString(parts[1])))
 			claims = strings.Replace(claims, test.original, test.replacement, 1)
 			v.token = parts[0] + "." + base64.RawURLEncoding.EncodeToString([]byte(claims)) + ".AAAA"

@@ -28,8 +28,8 @@ func TestPassWithoutEarlyMediaStandsForTheSignature(t *testing.T) {
 	h := newHarness(t, 1)
 	unfinished, v := h.newViewer(), h.newViewer()
 	unfinished.send(unfinished.buildJoin())
-	v.acceptFlight(v.send(v.buildPassJoin()))
 	v.token = v.token[:strings.LastIndexByte(v.token, '.')] + ".AAAA"
+	v.acceptFlight(v.send(v.buildPassJoin()))
 	v.acceptGrant(v.send(v.buildHello()))
 }
 
