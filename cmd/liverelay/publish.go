@@ -6,14 +6,19 @@ import (
 	"fmt"
 	"log/slog"
 	"net/url"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/liverelay/liverelay/client"
 	"github.com/liverelay/liverelay/internal/ids"
+	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/source"
 	"github.com/liverelay/liverelay/internal/node"
 	"github.com/liverelay/liverelay/internal/node/config"
-	"github.com/liverelay/liverelay/internal/webrtc/publisher"
-	"github.com/liverelay/liverelay/internal/webrtc/signaling"
+	"github.com/liverelay/liverelay/internal/transport"
+	"github.com/liverelay/liverelay/internal/webrtc/rtpmedia"
 )
 
 type publishCommand struct {
@@ -51,17 +56,79 @@ func (c publishCommand) Run(ctx context.Context) error {
 		ctx, cancel = context.WithTimeout(ctx, c.Duration)
 		defer cancel()
 	}
-	endpointURLs := signaling.BuildPublisherURLs(c.Gateway, c.Show, c.Standby)
 	logger, closeLog, err := node.StartLogger(ctx, config.New().Log)
 	if err != nil {
 		return err
 	}
 	defer closeLog()
 	slog.SetDefault(logger)
-	return publisher.Publish(ctx, publisher.Options{
-		URL: endpointURLs[0], FallbackURLs: endpointURLs[1:], Token: c.Token, Sources: sources,
-		PacketBytes: c.PacketBytes, Logger: logger,
+	return publishSources(ctx, sources, client.PublisherOptions{
+		Gateways: c.Gateway, Show: c.Show, Token: c.Token, IsStandby: c.Standby, MaxPacketSize: c.PacketBytes, Logger: logger,
 	})
+}
+
+// publishSources runs sources as an app runs its encoders. Their bitrates are fixed.
+func publishSources(ctx context.Context, sources []source.Source, options client.PublisherOptions) error {
+	encoders := &encoderSet{sources: sources, sessionStarts: make(chan struct{}, 1)}
+	options.Layers, options.HasAudio = make([]client.Layer, len(sources)), sources[0].HasAudio()
+	options.OnKeyframeRequest = func(layer int) { encoders.keyframeRequests[layer].Store(true) }
+	options.OnStateChange = func(state client.PublisherState, _ error) {
+		if state == client.PublisherLive && len(encoders.sessionStarts) == 0 {
+			encoders.sessionStarts <- struct{}{}
+		}
+	}
+	publisher, err := client.NewPublisher(options)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return publisher.Run(ctx) })
+	group.Go(func() error { return encoders.writeFrames(ctx, publisher) })
+	return group.Wait()
+}
+
+// encoderSet restarts its sources for each session, because a recorded clip cannot answer a keyframe request.
+type encoderSet struct {
+	sources          []source.Source
+	keyframeRequests [media.TrackCount]atomic.Bool
+	sessionStarts    chan struct{}
+}
+
+func (e *encoderSet) writeFrames(ctx context.Context, publisher *client.Publisher) error {
+	var timer <-chan time.Time
+	for startTime, deadline := time.Now(), (time.Time{}); ; timer = time.After(time.Until(deadline)) {
+		needsRestart := true
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-e.sessionStarts:
+		case <-timer:
+			needsRestart = time.Since(deadline) > rtpmedia.MaxHostBacklog // This process was paused.
+		}
+		now := time.Now()
+		deadline = time.Time{}
+		for layer, encoder := range e.sources {
+			if needsRestart {
+				encoder.Restart(now)
+			}
+			if e.keyframeRequests[layer].Swap(false) {
+				encoder.RequestKeyframe()
+			}
+			frame, next := encoder.ReadFrame(now)
+			for ; frame != nil; frame, next = encoder.ReadFrame(now) {
+				var err error
+				if captureTime := frame.ArrivalTime.Sub(startTime); frame.Track.IsVideo() {
+					err = publisher.WriteVideo(layer, frame.Data, captureTime)
+				} else {
+					err = publisher.WriteAudio(frame.Data, captureTime)
+				}
+				if err != nil {
+					return err
+				}
+			}
+			deadline = transport.PickEarlier(deadline, next)
+		}
+	}
 }
 
 // validateGatewayFlags finds a mistyped fallback before it is needed.

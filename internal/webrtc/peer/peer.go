@@ -164,6 +164,21 @@ func (p *Peer) RestartICE(now time.Time, local, remote Credentials) {
 	p.agent.restart(now, local, remote)
 }
 
+// RenominatePath makes a controlling agent check the path of its media now, because its own address may have changed. A
+// lite agent follows without signaling.
+func (p *Peer) RenominatePath(now time.Time) {
+	if pair := p.agent.mediaPair; pair != nil {
+		pair.scheduleCheck(now, true)
+	}
+}
+
+// RestartChecks is RenominatePath for a new network, on which another candidate may be the best. Media stays on its
+// path until one has answered.
+func (p *Peer) RestartChecks(now time.Time) {
+	p.agent.nominatedPair = nil
+	p.agent.scheduleAllChecks(now)
+}
+
 // HandleDatagram processes one datagram, and may overwrite it.
 func (p *Peer) HandleDatagram(now time.Time, path udpio.Path, datagram []byte) {
 	if p.err == nil && !p.demultiplexDatagram(now, path, datagram) && p.config.OnDrop != nil {

@@ -19,15 +19,26 @@ func keepAdmissionValid(ctx context.Context, session *signaling.Session, endpoin
 		return // Other WHIP servers issue none.
 	}
 	periodic.Run(ctx, admissionRenewalInterval, func() {
-		err := session.RenewAdmission(ctx, session.URL)
-		for _, endpointURL := range endpointURLs {
-			base, _, _ := strings.Cut(endpointURL, "?")
-			if sessionURL := base + "/" + path.Base(session.URL); err != nil && sessionURL != session.URL {
-				err = session.RenewAdmission(ctx, sessionURL)
+		var err error
+		for _, sessionURL := range listSessionURLs(session, endpointURLs) {
+			if err = session.RenewAdmission(ctx, sessionURL); err == nil {
+				break
 			}
 		}
 		if err != nil && ctx.Err() == nil {
 			logger.Warn("cannot renew the admission", "error", err)
 		}
 	})
+}
+
+// listSessionURLs returns session.URL, and then its counterparts at the other gateways.
+func listSessionURLs(session *signaling.Session, endpointURLs []string) []string {
+	sessionURLs := []string{session.URL}
+	for _, endpointURL := range endpointURLs {
+		base, _, _ := strings.Cut(endpointURL, "?")
+		if sessionURL := base + "/" + path.Base(session.URL); sessionURL != session.URL {
+			sessionURLs = append(sessionURLs, sessionURL)
+		}
+	}
+	return sessionURLs
 }

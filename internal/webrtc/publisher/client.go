@@ -14,6 +14,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/crypto/srtp"
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/media/cue"
 	"github.com/liverelay/liverelay/internal/media/source"
 	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
@@ -26,6 +27,10 @@ const (
 	defaultPacketBytes = 1200
 	// defaultSilenceTimeout is 4 times libwebrtc's longest transport-cc interval, and 20 times ours.
 	defaultSilenceTimeout = time.Second
+	// The silence timeout is at least silenceRoundTrips.
+	silenceRoundTrips = 3
+	// renominationDelay is the silence, beyond a round trip, after which the publisher's address may have changed.
+	renominationDelay = 150 * time.Millisecond
 	// handshakeSilenceTimeout applies until DTLS completes. It allows for its 1 s retransmission timer.
 	handshakeSilenceTimeout = 4 * time.Second
 	// With several gateways, probes start probeLead before the silence timeout expires, but at most once per
@@ -63,15 +68,31 @@ type Options struct {
 	SSRC uint32
 	// FirstSequenceNumber belongs to the first layer's video, and is random if nil.
 	FirstSequenceNumber *uint16
-	// SilenceTimeout is how long media may go without transport-cc feedback. The default is 1 s.
+	// RateController, if set, gives the Sources their bitrates, and bounds the video that waits for the uplink.
+	RateController *RateController
+	// SilenceTimeout is how long media may go without transport-cc feedback, at least. The default is 1 s.
 	SilenceTimeout time.Duration
 	// Wake asks the owner of a Client to call Poll, from any goroutine. Publish sets it.
 	Wake func()
 	// OnKeys, if set, receives the SRTP keys.
 	OnKeys func(local, remote srtp.Keys)
-	// OnAccepted, if set, is called by Publish whenever the server has accepted an offer.
+
+	// Only a Publisher uses the remaining options. All may be nil.
+
+	// OnAccepted is called whenever the server has accepted an offer.
 	OnAccepted func()
-	// Logger, if set, receives the connections and failures of Publish.
+	// OnLive is called when a connection starts to send, and OnRetry with the error before each further attempt.
+	OnLive  func()
+	OnRetry func(error)
+	// OnPoll is called after each Poll of a connection that has started to send.
+	OnPoll func(*Client)
+	// OnCue receives each cue once, on a goroutine of its own, with the relay's time.
+	OnCue func(message cue.Message, relayTime time.Time)
+	// RefreshToken replaces a token that a gateway has refused as expired.
+	RefreshToken func(context.Context) (string, error)
+	// Listen opens a socket on the present network.
+	Listen func() (Socket, error)
+	// Logger receives the connections and failures.
 	Logger *slog.Logger
 
 	// admission lets Publish reconnect after Token has expired.
@@ -79,6 +100,8 @@ type Options struct {
 	// rejectsFallback ends a session with signaling.Session.IsFallback at its first datagram.
 	rejectsFallback bool
 	failover        failoverState
+	// silenceDoublingCount lengthens SilenceTimeout for the first helpfulDuration of a session.
+	silenceDoublingCount int
 }
 
 // Client is one WHIP connection, and a udpio.Machine. To end it, call Close and then Delete. Close with
@@ -94,6 +117,9 @@ type Client struct {
 	// probes began at probeTime, and is nil once the server has answered.
 	probes    *probeRound
 	probeTime time.Time
+	// renominationTime is that of the latest check for a new address, and pathChangeCount counts those checks.
+	renominationTime time.Time
+	pathChangeCount  int
 	// nextPollTime is the deadline that Poll has returned last.
 	nextPollTime time.Time
 	// roundTripTime is the time from createTime to the first datagram. lastSendTime is that of the latest media.
@@ -177,6 +203,10 @@ func (c *Client) Poll(now time.Time, output udpio.Output) time.Time {
 		c.Close(now, output)
 	}
 	packetCount := c.GetStatistics().PacketCount
+	if dueTime := c.getRenominationTime(); !dueTime.IsZero() && !now.Before(dueTime) {
+		c.RenominatePath(now)
+		c.recordRenomination(now)
+	}
 	deadline := c.Peer.Poll(now, output)
 	if c.IsConnected() && packetCount == 0 {
 		c.silence.recordAnswer() // The handshake's deadline must not expire before a late start.
@@ -188,12 +218,50 @@ func (c *Client) Poll(now time.Time, output udpio.Output) time.Time {
 		c.silence.recordSend(now, max(handshakeSilenceTimeout, c.silenceTimeout))
 	case c.silenceTimeout > 0 && c.GetStatistics().PacketCount > packetCount:
 		// At the start and after a pause, no feedback is in flight, so the first takes a round trip.
-		c.silence.recordSend(now, c.silenceTimeout+min(c.roundTripTime, now.Sub(c.lastSendTime)))
+		c.silence.recordSend(now, c.getSilenceTimeout(now)+min(c.roundTripTime, now.Sub(c.lastSendTime)))
 		c.lastSendTime = now
 	}
+	deadline = transport.PickEarlier(deadline, c.getRenominationTime())
 	c.nextPollTime = transport.PickEarlier(transport.PickEarlier(deadline, c.silence.deadline), c.probeDuringSilence(now))
 	return c.nextPollTime
 }
+
+func (c *Client) getSilenceTimeout(now time.Time) time.Duration {
+	timeout := max(c.silenceTimeout, silenceRoundTrips*c.GetStatistics().RTT)
+	if now.Sub(c.createTime) < helpfulDuration {
+		timeout = max(timeout, c.silenceTimeout<<c.layers.options.silenceDoublingCount)
+	}
+	return timeout
+}
+
+// getRenominationTime returns when the present silence needs its one check for a new address, or the zero time.
+// A TCP path has no address that could change.
+func (c *Client) getRenominationTime() time.Time {
+	if !c.hasStarted() || c.silence.deadline.IsZero() || c.GetPath().TCP || !c.renominationTime.Before(c.silence.firstSendTime) {
+		return time.Time{}
+	}
+	return c.silence.firstSendTime.Add(c.GetStatistics().RTT + renominationDelay)
+}
+
+func (c *Client) recordRenomination(now time.Time) {
+	c.renominationTime = now
+	c.pathChangeCount++
+}
+
+// NotifyNetworkChange keeps the session on a new socket. The origin gets a whole timeout to answer there.
+func (c *Client) NotifyNetworkChange(now time.Time) {
+	c.silence.recordAnswer()
+	c.probes = nil
+	c.RestartChecks(now)
+	c.recordRenomination(now)
+	c.layers.HandlePathChange(now)
+}
+
+// GetRegion returns the region of the session's gateway.
+func (c *Client) GetRegion() string { return c.session.Region }
+
+// CountSentBytes returns the RTP bytes of all layers.
+func (c *Client) CountSentBytes() uint64 { return c.layers.sumTotals().byteCount }
 
 // probeDuringSilence lets the next offer skip the dead gateways. It returns when to call it again, or the zero time.
 func (c *Client) probeDuringSilence(now time.Time) time.Time {

@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -149,7 +150,10 @@ func TestOfferPassesAGatewayWithoutATLSHandshake(t *testing.T) {
 		}
 	}))
 	defer server.Close()
-	err = postOffer(t.Context(), []string{"https://" + silent.Addr().String(), server.URL}, failoverState{}, signaling.ClientOptions{
+	// Without connectionTimeout, only the request's own timeout of 15 s would end the first offer.
+	ctx, cancel := context.WithTimeout(t.Context(), probeTimeout)
+	defer cancel()
+	err = postOffer(ctx, []string{"https://" + silent.Addr().String(), server.URL}, failoverState{}, signaling.ClientOptions{
 		Protocol: signaling.WHIP, HTTPClient: server.Client(), Parameters: signaling.NewOfferParameters(),
 	}).err
 	if refusal, ok := errors.AsType[*signaling.StatusError](err); !ok || refusal.Status != http.StatusForbidden {
@@ -181,6 +185,32 @@ func TestThreeFailedSessionsMoveToAnotherRegion(t *testing.T) {
 		reconnection.RecordSession(&Client{session: session, layers: &layerSet{}}, time.Second, true)
 		if regions := strings.Join(reconnection.PrepareOptions(Options{}).failover.avoidedRegions, " "); regions != expected {
 			t.Errorf("after %d failures, the avoided regions are %q, expected %q", index+1, regions, expected)
+		}
+	}
+}
+
+func TestLongGatewayListIsSampledAndCovered(t *testing.T) {
+	for urlCount := 1; urlCount <= 130; urlCount++ {
+		var options Options
+		for index := range urlCount {
+			options.FallbackURLs = append(options.FallbackURLs, fmt.Sprintf("https://%03d", index))
+		}
+		options.URL, options.FallbackURLs = options.FallbackURLs[0], options.FallbackURLs[1:]
+		var reconnection Reconnection
+		usedURLs := map[string]bool{}
+		for range urlCount {
+			prepared := reconnection.PrepareOptions(options)
+			urls := prepared.listURLs()
+			if len(slices.Compact(slices.Clone(urls))) != min(urlCount, maxGatewayCount) || urls[0] != options.URL || !slices.IsSorted(urls) {
+				t.Fatalf("selected %v of %d gateways, expected up to %d in order, with the first", urls, urlCount, maxGatewayCount)
+			}
+			for _, url := range urls {
+				usedURLs[url] = true
+			}
+			reconnection.PlanRetry(errors.New("no answer"))
+		}
+		if len(usedURLs) != urlCount {
+			t.Errorf("the retries have used %d gateways, expected all %d", len(usedURLs), urlCount)
 		}
 	}
 }

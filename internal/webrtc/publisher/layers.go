@@ -19,6 +19,8 @@ const (
 type layer struct {
 	source source.Source
 	stream *media.Stream
+	// backlog is nil without a RateController.
+	backlog *videoBacklog
 }
 
 // layerSet is the transport.Endpoint of a host: one source and one sender per accepted layer.
@@ -41,6 +43,30 @@ func (s *layerSet) HandleRTCP(now time.Time, packet []byte) {
 	for _, sender := range s.senders {
 		sender.HandleRTCP(now, packet)
 	}
+	if controller := s.options.RateController; controller != nil && len(s.senders) > 0 {
+		path := s.senders[0].GetPath()
+		controller.recordFeedback(now, uplinkReport{path.Delivery(), path.QueueDelay(), s.sumTotals()})
+	}
+}
+
+// HandlePathChange implements transport.PathObserver.
+func (s *layerSet) HandlePathChange(now time.Time) {
+	for _, sender := range s.senders {
+		sender.HandlePathChange(now)
+	}
+	if controller := s.options.RateController; controller != nil {
+		controller.resetPath()
+	}
+}
+
+func (s *layerSet) sumTotals() (totals sentTotals) {
+	for _, sender := range s.senders {
+		statistics := sender.GetStatistics()
+		totals.byteCount += statistics.ByteCount
+		totals.packetCount += statistics.PacketCount
+		totals.repairCount += statistics.RepairCount
+	}
+	return totals
 }
 
 func (s *layerSet) Poll(now time.Time, writer transport.PacketWriter) (deadline time.Time) {
@@ -51,10 +77,35 @@ func (s *layerSet) Poll(now time.Time, writer transport.PacketWriter) (deadline 
 	for _, layer := range s.layers {
 		deadline = transport.PickEarlier(deadline, layer.captureFrames(now))
 	}
+	if s.options.RateController != nil {
+		return transport.PickEarlier(deadline, s.pollAdaptiveLayers(now))
+	}
 	return transport.PickEarlier(deadline, rtpmedia.PollHostLayers(now, s.audio, s.senders))
 }
 
+// pollAdaptiveLayers keeps one frame ahead of each sender. The others stay in the backlog, where they can be discarded.
+func (s *layerSet) pollAdaptiveLayers(now time.Time) (deadline time.Time) {
+	controller := s.options.RateController
+	var backlogDelay time.Duration
+	for _, layer := range s.layers {
+		backlogDelay = max(backlogDelay, layer.backlog.discardLateFrames(now))
+	}
+	controller.updateTarget(now, backlogDelay, s.layers[0].stream.GetBitrate(media.AudioTrack))
+	for hasAppended := true; hasAppended; {
+		rate := controller.getPacingRate(s.senders[0].GetBytesInFlight(), s.senders[0].GetPath().RTT())
+		deadline, hasAppended = rtpmedia.PollAdaptiveLayers(now, s.audio, s.senders, rate), false
+		for index, layer := range s.layers {
+			if layer.backlog.frames.Len() > 0 && s.senders[index].HasStartedLatestFrame() {
+				layer.appendFrame(layer.backlog.frames.PopFront())
+				hasAppended = true
+			}
+		}
+	}
+	return deadline
+}
+
 func (s *layerSet) startLayers(now time.Time) {
+	s.HandlePathChange(now)
 	s.audio = rtpmedia.NewAudioRepairer(s.parameters.Audio)
 	parameters, rids := s.parameters, s.parameters.RIDs
 	if len(rids) == 0 {
@@ -63,8 +114,12 @@ func (s *layerSet) startLayers(now time.Time) {
 	for index, rid := range rids {
 		stream := media.NewStream()
 		sender := rtpmedia.NewHostSender(now, parameters, stream, rtpmedia.HostOptions{MaxPacketSize: s.options.PacketBytes, RID: rid})
-		s.options.Sources[index].Restart(now)
-		s.layers = append(s.layers, layer{s.options.Sources[index], stream})
+		added := layer{source: s.options.Sources[index], stream: stream}
+		if controller := s.options.RateController; controller != nil {
+			added.backlog = &videoBacklog{controller: controller, index: index, source: added.source}
+		}
+		added.source.Restart(now)
+		s.layers = append(s.layers, added)
 		s.senders = append(s.senders, sender)
 		// The first layer's sender owns the audio and the transport-wide sequence numbers.
 		parameters.Audio.Enabled, parameters.Video.TransportCC = false, false
@@ -88,10 +143,18 @@ func (l layer) captureFrames(now time.Time) time.Time {
 			hasRestarted = true
 			continue
 		}
-		frame.Generation, frame.Position = 1, 1
-		if latest := l.stream.GetLatest(frame.Track); latest != nil {
-			frame.Position = latest.Position + 1
+		if l.backlog != nil && frame.Track.IsVideo() {
+			l.backlog.addFrame(frame)
+		} else {
+			l.appendFrame(frame)
 		}
-		l.stream.Append(frame)
 	}
+}
+
+func (l layer) appendFrame(frame *media.Frame) {
+	frame.Generation, frame.Position = 1, 1
+	if latest := l.stream.GetLatest(frame.Track); latest != nil {
+		frame.Position = latest.Position + 1
+	}
+	l.stream.Append(frame)
 }

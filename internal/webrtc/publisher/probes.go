@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"sync"
@@ -19,6 +20,9 @@ const (
 	// publisher's own outage. After failureDelay, it counts as failed.
 	silenceDelay = 200 * time.Millisecond
 	failureDelay = time.Second
+	// One connection uses at most maxGatewayCount gateways, of which preferredGatewayCount are the first of the list.
+	maxGatewayCount       = 8
+	preferredGatewayCount = 3
 )
 
 type probeState int
@@ -38,7 +42,7 @@ type probeResult struct {
 	err    error
 }
 
-// probeRound sends one GET without a token to all gateways at once. It releases its connections by itself.
+// probeRound sends one GET without a token to all selected gateways at once. It releases its connections by itself.
 // See journal/gateway-failover.md.
 type probeRound struct {
 	// httpClient keeps the connections, so that an offer takes one round trip.
@@ -47,6 +51,21 @@ type probeRound struct {
 	mutex           sync.Mutex
 	results         []probeResult
 	firstAnswerTime time.Time
+}
+
+// selectGateways bounds the probes of a long list. It divides the rest of the list into ranges of growing size, so that
+// both the next region and distant ones are likely to be included, and takes another entry of each range in each round.
+func selectGateways(urls []string, round int) []string {
+	if len(urls) <= maxGatewayCount {
+		return urls
+	}
+	selected := slices.Clone(urls[:preferredGatewayCount])
+	for start := preferredGatewayCount; len(selected) < maxGatewayCount; {
+		growth := math.Pow(float64(len(urls))/float64(start), 1/float64(maxGatewayCount-len(selected)))
+		end := max(int(math.Round(float64(start)*growth)), start+1)
+		selected, start = append(selected, urls[start+round%(end-start)]), end
+	}
+	return selected
 }
 
 // startProbes takes the show's endpoints, and an optional client.

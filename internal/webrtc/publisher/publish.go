@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/transport/udpio"
@@ -19,21 +20,67 @@ const (
 	deleteTimeout = 2 * time.Second
 	// silentReasonTimeout is how long a reconnect waits for the DELETE at an origin that may be dead.
 	silentReasonTimeout = 250 * time.Millisecond
+	// refreshInterval separates two calls of RefreshToken. Their timeout doubles, so that a slow call succeeds.
+	refreshInterval     = time.Second
+	firstRefreshTimeout = 10 * time.Second
 )
 
-// Publish publishes until ctx ends, and then deletes the session. Once the server has accepted an offer,
+var errNetworkChanged = errors.New("the network has changed")
+
+// Publisher runs one connection after another on real sockets. Its methods are safe for concurrent use.
+type Publisher struct {
+	socket atomic.Pointer[Socket]
+	// networkChanges holds a signal until the goroutine of Run has seen it.
+	networkChanges chan struct{}
+
+	// The goroutine of Run owns the remaining fields, and lends knownCueIDs to one poll for cues at a time.
+	options     Options
+	knownCueIDs map[string]bool
+}
+
+// New returns a Publisher that has not started.
+func New(options Options) *Publisher {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	if options.Listen == nil {
+		options.Listen = func() (Socket, error) { return udpio.Listen(udpio.Options{}) }
+	}
+	p := &Publisher{options: options, networkChanges: make(chan struct{}, 1), knownCueIDs: map[string]bool{}}
+	p.options.Wake = p.Wake
+	return p
+}
+
+// Publish runs a new Publisher.
+func Publish(ctx context.Context, options Options) error { return New(options).Run(ctx) }
+
+// Wake makes the connection read its Sources.
+func (p *Publisher) Wake() {
+	if socket := p.socket.Load(); socket != nil {
+		(*socket).Wake()
+	}
+}
+
+// NotifyNetworkChange moves the session to a new socket. Without a session, it starts the next offer at once.
+func (p *Publisher) NotifyNetworkChange() {
+	select {
+	case p.networkChanges <- struct{}{}:
+	default:
+	}
+	p.Wake()
+}
+
+// Run publishes until ctx ends, and then deletes the session. Once the server has accepted an offer,
 // it reconnects after every failure except a refusal that a retry cannot fix, such as a revoked token,
 // and its replacement by a later host. Before that, it retries only when the server says that it is unavailable.
 // When ctx ends it returns nil, unless every handshake so far has failed.
-func Publish(ctx context.Context, options Options) error {
-	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+func (p *Publisher) Run(ctx context.Context) error {
+	options := &p.options
 	var deletions sync.WaitGroup
 	defer deletions.Wait()
 	var handshakeErr error
 	var earlier Reconnection
 	for hasPublished := false; ; {
 		startTime := time.Now()
-		client, err := runConnection(ctx, earlier.PrepareOptions(options))
+		client, err := p.runConnection(ctx, earlier.PrepareOptions(*options))
 		duration := time.Since(startTime)
 		if client != nil {
 			hasPublished = hasPublished || len(client.layers.layers) > 0
@@ -55,43 +102,77 @@ func Publish(ctx context.Context, options Options) error {
 			return handshakeErr
 		}
 		retryDelay, isRetryable := earlier.PlanRetry(err)
-		if !isRetryable {
+		needsToken := options.RefreshToken != nil && ClassifyEnd(err) == ErrTokenExpired //nolint:errorlint // It returns a sentinel.
+		if errors.Is(err, errNetworkChanged) {
+			retryDelay, earlier.nextDelay = 0, 0
+		} else if !isRetryable && !needsToken {
 			return err
 		}
+		p.reportRetry(err)
 		options.Logger.Warn("publisher reconnects", "error", err, "delay", retryDelay)
-		select {
-		case <-ctx.Done():
+		if needsToken {
+			p.refreshToken(ctx)
+			earlier.admission = "" // It belongs to the previous token.
+		}
+		if p.waitForRetry(ctx, retryDelay); ctx.Err() != nil {
 			return handshakeErr
-		case <-time.After(retryDelay):
 		}
 	}
 }
 
-// runConnection returns the closed Client, or nil if signaling failed.
-func runConnection(ctx context.Context, options Options) (*Client, error) {
-	conn, err := udpio.Listen(udpio.Options{})
-	if err != nil {
-		return nil, err
+func (p *Publisher) reportRetry(err error) {
+	if p.options.OnRetry != nil {
+		p.options.OnRetry(err)
 	}
-	defer conn.Close()
-	options.Wake = conn.Wake
-	client, err := Connect(ctx, options)
-	if err != nil {
-		return nil, err
+}
+
+func (p *Publisher) waitForRetry(ctx context.Context, delay time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-p.networkChanges:
+	case <-time.After(delay):
 	}
-	options.Logger.Info("WHIP session created", "origin", client.session.PeerConfig.RemoteCandidates[0].Remote, "region", client.session.Region)
-	if options.OnAccepted != nil {
-		options.OnAccepted()
+}
+
+// callOnNetwork runs call with a context that a network change cancels, because a TCP connection dies with its network.
+func (p *Publisher) callOnNetwork(ctx context.Context, call func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		select {
+		case <-p.networkChanges:
+			cancel(errNetworkChanged)
+		case <-ctx.Done():
+		}
+	})
+	err := call(ctx)
+	cancel(nil)
+	if watcher.Wait(); err != nil && errors.Is(context.Cause(ctx), errNetworkChanged) {
+		return errNetworkChanged
 	}
-	var renewal sync.WaitGroup
-	defer renewal.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	renewal.Go(func() { keepAdmissionValid(ctx, client.session, options.listURLs(), options.Logger) })
-	err = udpio.Drive(ctx, conn, client)
-	client.Close(time.Now(), conn)
-	conn.Flush()
-	return client, err
+	return err
+}
+
+// refreshToken calls Options.RefreshToken until it has another token, or ctx ends.
+func (p *Publisher) refreshToken(ctx context.Context) {
+	for timeout := firstRefreshTimeout; ctx.Err() == nil; p.waitForRetry(ctx, refreshInterval) {
+		var token string
+		err := p.callOnNetwork(ctx, func(ctx context.Context) (err error) {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			if token, err = p.options.RefreshToken(ctx); errors.Is(ctx.Err(), context.DeadlineExceeded) {
+				timeout *= 2
+			}
+			return err
+		})
+		if err == nil && token != p.options.Token {
+			p.options.Token = token
+			return
+		}
+		if ctx.Err() == nil {
+			p.reportRetry(fmt.Errorf("RefreshToken: %w", cmp.Or(err, errors.New("it returned the expired token"))))
+		}
+	}
 }
 
 // waitForEndReason returns the DELETE's status 410, with which a server forbids a reconnect, or nil. The

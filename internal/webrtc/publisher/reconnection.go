@@ -20,6 +20,10 @@ const (
 	stableDuration = 2 * time.Second
 	minRetryDelay  = 100 * time.Millisecond
 	maxRetryDelay  = 2 * time.Second
+	// A reconnection has not helped if its session ends in silence too, within helpfulDuration. Each such session in a
+	// row doubles the silence timeout, up to maxSilenceDoublingCount times. See journal/phone-publisher.md.
+	helpfulDuration         = 30 * time.Second
+	maxSilenceDoublingCount = 3
 )
 
 // Reconnection decides when a publisher connects again, and what its next offer tells a liverelay gateway about its
@@ -38,6 +42,10 @@ type Reconnection struct {
 	hasRejectedFallback bool
 	// failureCount counts the sessions that have failed since the last stable one, which is included.
 	failureCount int
+	// silenceCount counts the sessions in a row whose media met silence.
+	silenceCount int
+	// gatewayRound selects the gateways of a long list.
+	gatewayRound int
 	failover     failoverState
 }
 
@@ -49,18 +57,22 @@ func (r *Reconnection) shouldRejectFallback() bool {
 
 // PrepareOptions returns the options of the next connection.
 func (r *Reconnection) PrepareOptions(options Options) Options {
-	urls := options.listURLs()
+	urls := selectGateways(options.listURLs(), r.gatewayRound)
 	for index, endpointURL := range urls {
 		urls[index] = r.buildURL(endpointURL)
 	}
 	options.URL, options.FallbackURLs = urls[0], urls[1:]
 	options.admission, options.rejectsFallback = r.admission, r.shouldRejectFallback()
+	options.silenceDoublingCount = min(max(r.silenceCount-1, 0), maxSilenceDoublingCount)
 	options.failover, r.failover.probes = r.failover, nil
 	return options
 }
 
 // PlanRetry follows each failed Connect, and each RecordSession.
 func (r *Reconnection) PlanRetry(err error) (delay time.Duration, isRetryable bool) {
+	if r.failover.probes == nil { // Probes refer to the present selection.
+		r.gatewayRound++
+	}
 	delay, isRetryable = r.nextDelay, r.hasSession
 	if !r.hasSession {
 		delay = max(delay, minRetryDelay)
@@ -85,8 +97,14 @@ func (r *Reconnection) RecordSession(client *Client, duration time.Duration, has
 		r.failureCount, r.failover.avoidedRegions = 1, nil
 		return
 	}
+	if duration >= helpfulDuration {
+		r.silenceCount = 0
+	}
 	if client.hasStarted() {
 		r.value = client.session.Reconnect
+		if errors.Is(client.err, ErrOriginSilent) {
+			r.silenceCount++
+		}
 	}
 	if isStable && client.hasStarted() {
 		r.avoidedNames, r.hasRejectedFallback = nil, false

@@ -3,6 +3,8 @@ package publisher
 import (
 	"testing"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 func TestSilenceDetector(t *testing.T) {
@@ -51,5 +53,33 @@ func TestKeepalivesOnTCPExcuseMissingFeedback(t *testing.T) {
 		if elapsed := now.Sub(startTime); elapsed != expected {
 			t.Errorf("keepaliveDuration = %v: expired after %v, expected %v", keepaliveDuration, elapsed, expected)
 		}
+	}
+}
+
+func TestSilenceTimeoutDoublesWhileReconnectionsDoNotHelp(t *testing.T) {
+	layers := newUplinkSimulation(t, oneLayer, false, fastUplink, 1)
+	layers.runFor(time.Second)
+	var reconnection Reconnection
+	for index, session := range []struct{ expectedSeconds, seconds int }{{1, 60}, {1, 3}, {2, 5}, {4, 9}, {8, 12}, {8, 40}, {1, 3}} {
+		client := &Client{
+			session: &signaling.Session{}, layers: layers.sides[0].endpoint.(*layerSet), silenceTimeout: time.Second, createTime: layers.now,
+			err: ErrOriginSilent,
+		}
+		client.layers.options = reconnection.PrepareOptions(Options{})
+		first, later := client.getSilenceTimeout(layers.now), client.getSilenceTimeout(layers.now.Add(helpfulDuration))
+		if first != time.Duration(session.expectedSeconds)*time.Second || later != time.Second {
+			t.Errorf("session %d: the timeout is %v and later %v, expected %d s and 1 s", index, first, later, session.expectedSeconds)
+		}
+		reconnection.RecordSession(client, time.Duration(session.seconds)*time.Second, true)
+	}
+}
+
+func TestSilenceTimeoutFollowsTheRoundTrip(t *testing.T) {
+	s := newUplinkSimulation(t, oneLayer, true, fastUplink, 1)
+	s.routeDelay = 275 * time.Millisecond
+	s.runFor(3 * time.Second)
+	client := &Client{layers: s.sides[0].endpoint.(*layerSet), silenceTimeout: time.Second}
+	if timeout := client.getSilenceTimeout(s.now); timeout < 1750*time.Millisecond || timeout > 2*time.Second {
+		t.Errorf("timeout = %v, expected three round trips of 600 ms", timeout)
 	}
 }

@@ -1,6 +1,10 @@
 package signaling
 
 import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media/cue"
@@ -22,4 +26,14 @@ type CueList struct {
 	// TimeMillis is the relay's Unix time.
 	TimeMillis int64         `json:"time_ms"`
 	Cues       []cue.Message `json:"cues"`
+}
+
+// WaitForCues returns the session's cues from firstIndex on, or none after MaxCueWait. sessionURL is URL, or its
+// counterpart at another gateway of the region.
+func (s *Session) WaitForCues(ctx context.Context, sessionURL string, firstIndex int) (list CueList, err error) {
+	_, body, err := s.sendRequest(ctx, http.MethodGet, fmt.Sprintf("%s/cues?after=%d", sessionURL, firstIndex), http.Header{}, "")
+	if err == nil {
+		err = json.Unmarshal([]byte(body), &list)
+	}
+	return list, err
 }
