@@ -28,6 +28,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [rtmp-and-srt](rtmp-and-srt.md): the ingest server
 - [ingest-pictures](ingest-pictures.md): BT.709, HDR and square pixels with any ffmpeg
 - [rtmp-deviations](rtmp-deviations.md): other codecs, and what real encoders get wrong
+- [codecs](codecs.md): High profile, HEVC and AV1 against Baseline, and who decodes what
 - [start-rendition](start-rendition.md): what keyframes every 0.5 s cost in picture quality
 - [ingest-timeline](ingest-timeline.md): pauses, jumps and format changes of a seller's tracks
 - [egress](egress.md): recordings, clips, live HLS and thumbnails
