@@ -37,7 +37,7 @@ type ingestCommand struct {
 	Admin              string   `placeholder:"127.0.0.1:7842" help:"TCP address for /metrics and /readyz."`
 	FFmpeg             string   `name:"ffmpeg" default:"ffmpeg" help:"ffmpeg 5.1 or later, with libx264 and libopus."`
 
-	Renditions   bridge.Renditions `placeholder:"1280:2000,854:800,426:250" help:"Longer side:kbit/s of each rendition."`
+	Renditions   bridge.Renditions `placeholder:"1280:1750,854:700,426:250" help:"Longer side:kbit/s[:baseline] of each rendition."`
 	DrainTimeout time.Duration     `default:"30s" help:"How long shows may continue after SIGTERM."`
 }
 

@@ -8,10 +8,14 @@ const keyframesPerSecondOfData = 4
 // PickRendition returns the active rendition with the highest bitrate of at most maxBitrate, in bits
 // per second, or else the one with the lowest. ok is false if no rendition has a cached keyframe.
 func PickRendition(stream *media.Stream, maxBitrate int) (track media.Track, ok bool) {
+	return pickAcceptedRendition(stream, maxBitrate, func(*media.Frame) bool { return true })
+}
+
+func pickAcceptedRendition(stream *media.Stream, maxBitrate int, acceptsKeyframe func(*media.Frame) bool) (track media.Track, ok bool) {
 	bestBitrate := 0
 	for candidate := media.FirstVideoTrack; candidate <= media.LastVideoTrack; candidate++ {
-		if stream.GetLatestKeyframe(candidate) == nil || stream.IsWithdrawn(candidate) ||
-			stream.HasRenditionStopped(candidate) {
+		keyframe := stream.GetLatestKeyframe(candidate)
+		if keyframe == nil || stream.IsWithdrawn(candidate) || stream.HasRenditionStopped(candidate) || !acceptsKeyframe(keyframe) {
 			continue
 		}
 		bitrate := EstimateBitrate(stream, candidate)

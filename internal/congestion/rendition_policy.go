@@ -42,6 +42,8 @@ type Viewer struct {
 	AvailableBitrate int
 	// MaxBitrate is the app's cap, or 0.
 	MaxBitrate int
+	// IsBaselineOnly is true if the decoder may lack the High profile of H.264.
+	IsBaselineOnly bool
 	// Lag is how long video waits at the sender and in the path's queues.
 	Lag time.Duration
 	// Path is required.
@@ -82,7 +84,7 @@ func (p *RenditionPolicy) PickTarget(now time.Duration, stream *media.Stream, vi
 	if rate := viewer.Path.maxPacingRate; rate > 0 {
 		limit = min(limit, int(8*rate))
 	}
-	return PickRendition(stream, limit)
+	return PickDecodableRendition(stream, limit, viewer.IsBaselineOnly)
 }
 
 // updateSustainedBitrate does not delay a rise before the first downgrade, so a start on a low rendition is brief.

@@ -8,10 +8,12 @@ const UFRAG_VERSION = 1;
 const NONCE_SIZE = 12;
 /** A flag in the start mode: the nonce begins with the player's age and limits. */
 const HAS_FIELDS = 0x80;
+/** A flag in the start mode: the decoder may lack the High profile. */
+const IS_BASELINE_ONLY = 0x40;
 /** A certificate lasts 30 days, and RTCPeerConnection refuses an expired one. */
 const MIN_CERTIFICATE_LIFETIME_MS = 60_000;
 /** The most capable decoder comes first: High decodes Main and Constrained Baseline too. */
-const PROFILE_PREFIXES = ["64", "4d", "42"];
+const PROFILE_PREFIXES = ["64", "f4", "4d", "42"];
 
 export enum StartMode {
   CachedKeyframe = 0,
@@ -24,6 +26,7 @@ export interface BrowserProfile {
   certificate: RTCCertificate;
   certificateDigest: number[];
   profileLevelId: string;
+  decodesHighProfile: boolean;
 }
 
 export interface PassCredentials {
@@ -57,7 +60,9 @@ async function createBrowserProfile(): Promise<BrowserProfile> {
   ).find(Boolean);
   if (!fingerprint || !profileLevelId) throw new Error("the browser offers no sha-256 fingerprint or no usable H.264 profile");
   const certificateDigest = fingerprint.split(":").map((byte) => parseInt(byte, 16));
-  return { certificate, certificateDigest, profileLevelId };
+  // Firefox offers only Baseline, but its decoders have High.
+  const decodesHighProfile = /^(64|f4)/.test(profileLevelId) || /^o=mozilla\.\.\./m.test(sdp);
+  return { certificate, certificateDigest, profileLevelId, decodesHighProfile };
 }
 
 function encodeText(text: string): Uint8Array<ArrayBuffer> {
@@ -81,7 +86,8 @@ export async function createCredentials(
   fields.setUint32(0, ageMs);
   fields.setUint16(4, (limits?.max_bitrate ?? 0) / 1000);
   fields.setUint16(6, limits?.display_size ?? 0);
-  const header = [UFRAG_VERSION, start | HAS_FIELDS, ...nonce, ...pass.sealed, ...browser.certificateDigest];
+  const flags = HAS_FIELDS | (browser.decodesHighProfile ? 0 : IS_BASELINE_ONLY);
+  const header = [UFRAG_VERSION, start | flags, ...nonce, ...pass.sealed, ...browser.certificateDigest];
   const ufrag = encodeBase64([...header, ...encodeText(pass.show)]);
   const [tag, digest] = await Promise.all([
     crypto.subtle.sign("HMAC", pass.secret, encodeText(`liverelay ice-pwd ${ufrag}`)),

@@ -108,8 +108,9 @@ func TestTranscodeGivesOpusAndAlignedRenditions(t *testing.T) {
 			if len(frames) != 75 {
 				t.Fatalf("%s: rendition %d has %d frames, expected 75", inputs, index, len(frames))
 			}
-			if format := describeSPS(t, frames[0]); format != expectedSizes[index]+" profile 66" {
-				t.Errorf("%s: rendition %d is %s, expected %s in Baseline", inputs, index, format, expectedSizes[index])
+			expected := fmt.Sprintf("%s profile %d", expectedSizes[index], [...]int{100, 100, 66}[index])
+			if format := describeSPS(t, frames[0]); format != expected {
+				t.Errorf("%s: rendition %d is %s, expected %s", inputs, index, format, expected)
 			}
 			for number, frame := range frames {
 				if frame.Keyframe != (number%[...]int{30, 30, 15}[index] == 0) || frame.CaptureTime != show.video[0][number].CaptureTime {
@@ -123,9 +124,22 @@ func TestTranscodeGivesOpusAndAlignedRenditions(t *testing.T) {
 	}
 }
 
+func TestRenditionIsBaselineOnRequest(t *testing.T) {
+	runWithEachFFmpeg(t, func(t *testing.T, options transcodeOptions) {
+		requireNoError(t, options.renditions.UnmarshalText([]byte("128:300,96:200:baseline,64:100")))
+		show, err := transcodeWithOptions(t, options, writeAtOnce(encodeClip(t, "-f lavfi -i testsrc2=s=128x128:r=30 -t 0.5")))
+		requireNoError(t, err)
+		for index, expected := range []string{"128x128 profile 100", "96x96 profile 66", "64x64 profile 66"} {
+			if format := describeSPS(t, show.video[index][0]); format != expected {
+				t.Errorf("rendition %d is %s, expected %s", index, format, expected)
+			}
+		}
+	})
+}
+
 func TestStartRenditionSharesEachKeyframeOfTheOthersAndAddsOne(t *testing.T) {
 	runWithEachFFmpeg(t, func(t *testing.T, options transcodeOptions) {
-		options.renditions = Renditions{{128, 1000}, {64, 100}}
+		options.renditions = Renditions{{LongSide: 128, Kbps: 1000}, {LongSide: 64, Kbps: 100}}
 		for _, frameRate := range []string{"25", "30000/1001", "7"} {
 			show, err := transcodeWithOptions(t, options, writeAtOnce(encodeClip(t, "-f lavfi -i testsrc2=s=128x72:r="+frameRate+" -t 4.8")))
 			requireNoError(t, err)

@@ -16,7 +16,7 @@ const (
 		"-thread_type slice -threads 2 -max_pixels 9000000 -i pipe:0 " +
 		"-max_error_rate 1 -filter_threads 1"
 	// Frames keep their times, and force-cfr=0 makes the rate control follow them. CRF spends less on a still scene.
-	videoArguments = "-fps_mode passthrough -enc_time_base 1:90000 -c:v libx264 -tune zerolatency -profile:v baseline " +
+	videoArguments = "-fps_mode passthrough -enc_time_base 1:90000 -c:v libx264 -tune zerolatency " +
 		"-threads 2 -x264-params force-cfr=0:fps=30 -sc_threshold 0"
 	// Equal keyframe times let viewers change rendition. One second is also the most that a reconnection repeats.
 	// Variable 3 is the time of the latest such keyframe, and the parameter selects further ones between those.
@@ -66,6 +66,7 @@ func buildVideoArguments(format pictureFormat, renditions Renditions, bitrates [
 		}
 		outputs += fmt.Sprintf(" -map [v%d] -maxrate:v:%[1]d %[2]dk -bufsize:v:%[1]d %[3]dk -crf:v:%[1]d %[4]d -force_key_frames:v:%[1]d %[5]s",
 			index, bitrates[index], bitrates[index]/2, crf, fmt.Sprintf(keyframeExpression, extraKeyframes))
+		outputs += fmt.Sprintf(" -profile:v:%d %s", index, renditions.getProfile(index))
 	}
 	return "-filter_complex " + filters + outputs + " -preset " + effort.preset + " " + videoArguments
 }

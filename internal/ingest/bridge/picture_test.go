@@ -38,7 +38,7 @@ func measureMeanDifference(a, b []byte) (sum float64) {
 
 // transcodePictures returns the last picture in RGB, after it has checked the tags of each rendition.
 func transcodePictures(t *testing.T, options transcodeOptions, host scriptedHost) (pixels []byte, width, height int) {
-	options.renditions = Renditions{{320, 1000}, {160, 500}}
+	options.renditions = Renditions{{LongSide: 320, Kbps: 1000}, {LongSide: 160, Kbps: 500}}
 	show, err := transcodeWithOptions(t, options, host)
 	requireNoError(t, err)
 	for _, frames := range [][]*media.Frame{show.video[1], show.video[0]} {

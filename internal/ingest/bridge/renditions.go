@@ -27,25 +27,29 @@ type Rendition struct {
 	// LongSide is in pixels, so that portrait and landscape get the same quality.
 	LongSide int
 	Kbps     int
+	// IsBaseline selects the Constrained Baseline profile, which the smallest rendition has in any case.
+	IsBaseline bool
 }
 
 // Renditions is ordered from the largest to the smallest.
 type Renditions []Rendition
 
-var defaultRenditions = Renditions{{1280, 2000}, {854, 800}, {426, 250}}
+// The High renditions match the quality of Baseline at 2,000 and 800 kbit/s (journal/codecs.md).
+var defaultRenditions = Renditions{{LongSide: 1280, Kbps: 1750}, {LongSide: 854, Kbps: 700}, {LongSide: 426, Kbps: 250}}
 
-// UnmarshalText parses a list such as 1280:2000,854:800, in any order.
+// UnmarshalText parses a list such as 1280:1750,854:800:baseline, in any order.
 func (r *Renditions) UnmarshalText(text []byte) error {
 	var parsed Renditions
 	for item := range strings.SplitSeq(string(text), ",") {
-		longSideText, kbpsText, _ := strings.Cut(item, ":")
+		limits, isBaseline := strings.CutSuffix(strings.TrimSpace(item), ":baseline")
+		longSideText, kbpsText, _ := strings.Cut(limits, ":")
 		longSide, _ := strconv.Atoi(strings.TrimSpace(longSideText)) // The result of an error is out of range.
 		kbps, _ := strconv.Atoi(strings.TrimSpace(kbpsText))
 		if longSide < minLongSide || longSide > maxLongSide || kbps < minKbps || kbps > maxKbps {
-			return fmt.Errorf("rendition is %.40q, expected PIXELS:KBPS with a longer side of %d to %d pixels "+
+			return fmt.Errorf("rendition is %.40q, expected PIXELS:KBPS[:baseline] with a longer side of %d to %d pixels "+
 				"and %d to %d kbit/s", item, minLongSide, maxLongSide, minKbps, maxKbps)
 		}
-		parsed = append(parsed, Rendition{longSide, kbps})
+		parsed = append(parsed, Rendition{longSide, kbps, isBaseline})
 	}
 	if len(parsed) > maxRenditionCount {
 		return fmt.Errorf("%d renditions, expected at most %d", len(parsed), maxRenditionCount)
@@ -61,6 +65,14 @@ func (r *Renditions) UnmarshalText(text []byte) error {
 // isStartRendition reports whether joiners begin with a rendition, and then change to a larger one.
 func (r Renditions) isStartRendition(index int) bool {
 	return index > 0 && index == len(r)-1 && r[index].Kbps <= maxStartKbps
+}
+
+// getProfile returns x264's name of a rendition's profile. Every viewer decodes the smallest rendition.
+func (r Renditions) getProfile(index int) string {
+	if r[index].IsBaseline || index == len(r)-1 {
+		return "baseline"
+	}
+	return "high"
 }
 
 // computeBitrates returns each rendition's kbit/s for a source of longSide pixels. The first is at most limitKbps,

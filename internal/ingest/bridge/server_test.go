@@ -64,8 +64,10 @@ func TestParseStreamID(t *testing.T) {
 
 func TestParseRenditions(t *testing.T) {
 	for text, expected := range map[string]string{
-		"640:600":                            "[{640 600}]",
-		" 426:250, 1920 : 4000\r\n":          "[{1920 4000} {426 250}]",
+		"640:600":                            "[{640 600 false}]",
+		"854:800:baseline ,426:250":          "[{854 800 true} {426 250 false}]",
+		"854:800:main":                       "expected PIXELS:KBPS[:baseline]",
+		" 426:250, 1920 : 4000\r\n":          "[{1920 4000 false} {426 250 false}]",
 		"":                                   "expected PIXELS:KBPS",
 		"1280x720:2000":                      "expected PIXELS:KBPS",
 		"1280:2000000":                       "expected PIXELS:KBPS",
@@ -80,6 +82,7 @@ func TestParseRenditions(t *testing.T) {
 }
 
 func TestComputeBitrates(t *testing.T) {
+	renditions := Renditions{{LongSide: 1280, Kbps: 2000}, {LongSide: 854, Kbps: 800}, {LongSide: 426, Kbps: 250}}
 	for _, test := range []struct {
 		longSide  int
 		limitKbps float64
@@ -91,7 +94,7 @@ func TestComputeBitrates(t *testing.T) {
 		{1280, 10, []int{200, 126, 70}},
 		{320, 10, []int{200, 126, 70}},
 	} {
-		bitrates := defaultRenditions.computeBitrates(test.longSide, test.limitKbps)
+		bitrates := renditions.computeBitrates(test.longSide, test.limitKbps)
 		if !slices.Equal(bitrates, test.expected) {
 			t.Errorf("%+v: bitrates = %v", test, bitrates)
 		}

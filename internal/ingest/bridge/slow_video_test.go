@@ -59,7 +59,7 @@ type slideShow struct {
 // checkSlides keeps the connection open after the last slide, and returns an error if that slide waits for the next
 // one. It fails the test if a picture is missing, repeated or wrong.
 func checkSlides(t *testing.T, options transcodeOptions, slides slideShow, timeout time.Duration) error {
-	options.renditions = Renditions{{64, 3000}, {64, 2000}, {64, 1000}}
+	options.renditions = Renditions{{LongSide: 64, Kbps: 3000}, {LongSide: 64, Kbps: 2000}, {LongSide: 64, Kbps: 1000}}
 	clip := encodeSlides(t, options.ffmpegPath, slides.selection, slides.codecArguments)
 	ctx, closeInput := context.WithTimeout(t.Context(), timeout)
 	defer closeInput()
@@ -123,7 +123,7 @@ func TestVideoThatBecomesSlowStaysInSync(t *testing.T) {
 			t.Run(name, func(t *testing.T) { requireNoError(t, checkSlides(t, options, slides, 20*time.Second)) })
 		}
 		t.Run("lead", func(t *testing.T) {
-			options.renditions = Renditions{{64, 2000}, {64, 1000}}
+			options.renditions = Renditions{{LongSide: 64, Kbps: 2000}, {LongSide: 64, Kbps: 1000}}
 			checkLags(t, options,
 				slowMinute{0, time.Second, lowDelayArguments, 500 * time.Millisecond},
 				slowMinute{8 * time.Second, time.Second, lowDelayArguments, media.MaxTrackDelay},
@@ -143,7 +143,7 @@ func TestEveryFrameLeavesBeforeAPause(t *testing.T) {
 // The audio leaves while the connection is open, whatever the video's frame rate.
 func TestSlowVideoDoesNotInterruptTheSound(t *testing.T) {
 	t.Parallel()
-	options := makeOptions(testtool.FindProgram(t, "ffmpeg"), Renditions{{64, 1000}})
+	options := makeOptions(testtool.FindProgram(t, "ffmpeg"), Renditions{{LongSide: 64, Kbps: 1000}})
 	checkLags(t, options,
 		slowMinute{8 * time.Second, time.Second, lowDelayArguments, 0},
 		slowMinute{8 * time.Second, 4 * time.Second, lowDelayArguments, 0},

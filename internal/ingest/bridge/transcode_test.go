@@ -22,7 +22,7 @@ func runWithEachFFmpeg(t *testing.T, test func(*testing.T, transcodeOptions)) {
 	for name, program := range map[string]string{"latest": "ffmpeg", "debian": "/usr/bin/ffmpeg"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			test(t, makeOptions(testtool.FindProgram(t, program), Renditions{{320, 1000}}))
+			test(t, makeOptions(testtool.FindProgram(t, program), Renditions{{LongSide: 320, Kbps: 1000}}))
 		})
 	}
 }
@@ -149,7 +149,7 @@ func TestBitrateFollowsTheSourceAndTheScene(t *testing.T) {
 
 func TestStillSceneKeepsItsPictureAfterTheBitrateIsLowered(t *testing.T) {
 	runWithEachFFmpeg(t, func(t *testing.T, options transcodeOptions) {
-		options.renditions = Renditions{{640, 700}, {320, 250}}
+		options.renditions = Renditions{{LongSide: 640, Kbps: 700}, {LongSide: 320, Kbps: 250}}
 		clip := encodeClip(t, "-f lavfi -i testsrc=s=640x360:r=30,trim=end_frame=1,loop=-1:1,format=yuv420p -t 6")
 		show, err := transcodeWithOptions(t, options, writeAtOnce(clip))
 		requireNoError(t, err)

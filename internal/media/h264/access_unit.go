@@ -122,7 +122,6 @@ func (i *Inspector) findSPS(ppsID uint32) *parameterSet {
 // isYUV420P reports whether an SPS describes 8-bit 4:2:0 video (H.264 section 7.3.2.1.1). reader is
 // positioned after seq_parameter_set_id.
 func isYUV420P(profile uint32, reader bitReader) bool {
-	const baselineProfile, mainProfile, extendedProfile = 66, 77, 88
 	if profile == baselineProfile || profile == mainProfile || profile == extendedProfile {
 		return true
 	}

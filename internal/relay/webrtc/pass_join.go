@@ -109,7 +109,7 @@ func (s *Server) admitPassJoin(
 		s.pendingJoins.removeJoin(join)
 		return nil, pass.ResultReplayed
 	}
-	pending.passJoin, pending.limits = join, join.GetLimits()
+	pending.passJoin, pending.limits, pending.isBaselineOnly = join, join.GetLimits(), join.IsBaselineOnly()
 	// The ICE password stands for the token, which the relay never sees (P5).
 	opened.Identity.TokenHash = sha256.Sum256([]byte(local.Password))
 	pending.AssignIdentity(opened.MakeSessionIdentity(opened.Identity))

@@ -37,6 +37,8 @@ type session struct {
 	transport     *peer.Peer
 	hasConnected  bool
 	holdsFrames   bool
+	// isBaselineOnly is true if a viewer's decoder may lack the High profile.
+	isBaselineOnly bool
 	// moveDeadline is when a moving session is closed, or zero.
 	moveDeadline time.Time
 
@@ -97,7 +99,7 @@ func (s *Server) openSession(
 		config.KeepDTLS = true
 		config.Endpoint = opened.startReceiving(now, request)
 	} else {
-		opened.AwaitsHandshake, opened.limits = true, request.Limits
+		opened.AwaitsHandshake, opened.limits, opened.isBaselineOnly = true, request.Limits, request.IsBaselineOnly
 		opened.Open(s.group.Cascade.Acquire(request.Show))
 		config.ChecksConsent = true
 		config.Endpoint = opened.startSending(now, request.Parameters)
@@ -130,6 +132,7 @@ func (s *session) startSending(now time.Time, parameters rtpmedia.Parameters) *r
 	s.sender = rtpmedia.NewSender(now, parameters, s.Feed().Stream)
 	s.sender.SetReportStartTime(s.server.group.Cascade.GetRegionTime())
 	s.sender.SetRenditionLimits(s.limits)
+	s.sender.SetBaselineOnly(s.isBaselineOnly)
 	return s.sender
 }
 

@@ -41,6 +41,18 @@ func (s *Sender) SetRenditionLimits(limits RenditionLimits) {
 	}
 }
 
+// SetBaselineOnly keeps the viewer on the show's Baseline renditions, if it has any.
+func (s *Sender) SetBaselineOnly(isBaselineOnly bool) { s.cursor.isBaselineOnly = isBaselineOnly }
+
+// capToDecodable lowers maxBitrate if the best rendition up to it is one that the viewer does not decode.
+func (c *videoCursor) capToDecodable(maxBitrate int) int {
+	best, _ := congestion.PickRendition(c.stream, maxBitrate)
+	if decodable, ok := congestion.PickDecodableRendition(c.stream, maxBitrate, c.isBaselineOnly); ok && decodable != best {
+		return congestion.EstimateBitrate(c.stream, decodable)
+	}
+	return maxBitrate
+}
+
 // computeMaxBitrate returns the cap for a congestion.Viewer.
 func (l *renditionLimiter) computeMaxBitrate(now time.Duration, stream *media.Stream) int {
 	if l.DisplaySize == 0 {

@@ -51,6 +51,7 @@ func (s *Sender) MeasureLoad(wallTime time.Time) (congestion.ViewerLoad, bool) {
 	if maxBitrate := s.cursor.limiter.computeMaxBitrate(now, s.stream); maxBitrate > 0 {
 		load.MaxBitrate = min(load.MaxBitrate, maxBitrate)
 	}
+	load.MaxBitrate = s.cursor.capToDecodable(load.MaxBitrate)
 	next, latest := s.stream.GetFrame(last.Track, last.Position+1), s.stream.GetLatest(last.Track)
 	if next != nil && latest != nil {
 		lag := getCaptureInterval(next, latest)

@@ -132,7 +132,8 @@ func (s *Sender) needsProbe(now time.Duration) bool {
 	if !c.hasFeedback || s.repairs.history.Len() < probePacketCount || c.streamRate <= congestion.UpgradeShare*c.getCapacity() || s.cursor.isWaitingForKeyframe {
 		return false
 	}
-	largest, ok := congestion.PickRendition(s.stream, cmp.Or(s.cursor.limiter.computeMaxBitrate(now, s.stream), math.MaxInt))
+	maxBitrate := cmp.Or(s.cursor.limiter.computeMaxBitrate(now, s.stream), math.MaxInt)
+	largest, ok := congestion.PickDecodableRendition(s.stream, maxBitrate, s.cursor.isBaselineOnly)
 	return ok && largest != s.cursor.last.Track && !c.path.IsCongested(now) && !s.cursor.limits.UsesLargeBatches
 }
 

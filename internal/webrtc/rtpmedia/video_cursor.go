@@ -41,6 +41,8 @@ type videoCursor struct {
 	last                                             *media.Frame
 	lastPresentationTime, lastSendTime               time.Duration
 	isFirstFrame, isCatchingUp, isWaitingForKeyframe bool
+	// isBaselineOnly is true if the viewer's decoder may lack the High profile.
+	isBaselineOnly bool
 	// minLag is the least distance to the newest frame since the last jump.
 	minLag time.Duration
 	// keptLag is the lag up to which no frame is skipped.
@@ -91,7 +93,7 @@ func (c *videoCursor) requestEvictedKeyframes() {
 // pickTarget returns the rendition that the viewer should get.
 func (c *videoCursor) pickTarget(now time.Duration, capacity int) (track media.Track, ok bool) {
 	maxBitrate := c.limits.CapBitrate(c.limiter.computeMaxBitrate(now, c.stream))
-	viewer := congestion.Viewer{AvailableBitrate: capacity, MaxBitrate: maxBitrate, Path: c.path}
+	viewer := congestion.Viewer{AvailableBitrate: capacity, MaxBitrate: maxBitrate, IsBaselineOnly: c.isBaselineOnly, Path: c.path}
 	if c.last != nil && c.last.Generation == c.stream.GetGeneration() {
 		viewer.Track = c.last.Track
 		next, latest := c.stream.GetFrame(c.last.Track, c.last.Position+1), c.stream.GetLatest(c.last.Track)

@@ -14,8 +14,10 @@ type Negotiation struct {
 	// DTLSClient is true if the relay starts the DTLS handshake.
 	DTLSClient bool
 	// IsFFmpeg is true if the host is ffmpeg's WHIP muxer.
-	IsFFmpeg   bool
-	Parameters rtpmedia.Parameters
+	IsFFmpeg bool
+	// IsBaselineOnly is true if a viewer's decoder may lack the High profile.
+	IsBaselineOnly bool
+	Parameters     rtpmedia.Parameters
 }
 
 // Offer is a client's accepted offer.
@@ -39,7 +41,16 @@ func ParseOffer(text string, protocol Protocol) (*Offer, error) {
 		IsFFmpeg:   protocol == WHIP && remote.username == "FFmpeg",
 		Parameters: selectServedParameters(remote.parameters, protocol),
 	}
-	return &Offer{Negotiation: negotiation, protocol: protocol, description: remote}, nil
+	offer := &Offer{Negotiation: negotiation, protocol: protocol, description: remote}
+	offer.IsBaselineOnly = protocol == WHEP && !offer.decodesHighProfile()
+	return offer, nil
+}
+
+// decodesHighProfile reports whether the selected format includes High without B-frames. Firefox offers only Baseline,
+// but its decoders have High (journal/codecs.md).
+func (o *Offer) decodesHighProfile() bool {
+	profile := o.getProfileLevelID()[:2]
+	return profile == highProfile || profile == high444Profile || strings.HasPrefix(o.description.username, "mozilla...")
 }
 
 // selectServedParameters removes the offered feedback types and extensions that a relay would not act on.

@@ -112,13 +112,16 @@ func rankH264(f *format, prefixes ...string) int {
 // rankIngestH264 prefers Constrained Baseline, which every viewer decodes.
 func rankIngestH264(f *format) int { return rankH264(f, "4d", "420", "42c", "42e") }
 
+// The first byte of profile-level-id.
+const highProfile, high444Profile = "64", "f4"
+
 // rankPlaybackH264 prefers the most capable decoder: High decodes Main and Constrained Baseline.
 // The current SPS cannot decide, because a host may start later or reconnect with another profile.
-// High 4:4:4 is last, because browsers decode it only in software.
+// High 4:4:4 ranks below High, because browsers decode it only in software.
 func rankPlaybackH264(f *format) int {
 	// An absent mode means 0 (RFC 6184 8.1), but a library such as pion omits it and accepts fragments.
 	if mode := f.getParameter("packetization-mode"); mode != "1" && mode != "" {
 		return 0
 	}
-	return rankH264(f, "42", "4d", "64")
+	return rankH264(f, "42", "4d", high444Profile, highProfile)
 }

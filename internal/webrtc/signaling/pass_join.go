@@ -38,6 +38,8 @@ const (
 	// startHasFields is a flag. With it, the nonce has the age in milliseconds (4 bytes), the highest bitrate in kbit/s (2)
 	// and the display size (2), and only then random bytes. A ufrag has no room for a longer header.
 	startHasFields StartMode = 0x80
+	// startIsBaselineOnly is a flag for a browser whose decoder may lack the High profile.
+	startIsBaselineOnly StartMode = 0x40
 )
 
 // PassJoinHeader is the part of a PassJoin that has a fixed size, in wire order.
@@ -49,8 +51,13 @@ type PassJoinHeader struct {
 	CertificateDigest [sha256.Size]byte
 }
 
-// GetStartMode returns Start without its flag.
-func (h *PassJoinHeader) GetStartMode() StartMode { return h.Start &^ startHasFields }
+// GetStartMode returns Start without its flags.
+func (h *PassJoinHeader) GetStartMode() StartMode {
+	return h.Start &^ (startHasFields | startIsBaselineOnly)
+}
+
+// IsBaselineOnly reports whether the browser's decoder may lack the High profile.
+func (h *PassJoinHeader) IsBaselineOnly() bool { return h.Start&startIsBaselineOnly != 0 }
 
 // GetPriorAge returns the time since the player's first session began, or 0. A player of 0.3 states it after "age1".
 func (h *PassJoinHeader) GetPriorAge() time.Duration {

@@ -3,6 +3,7 @@ package signaling
 import (
 	"errors"
 	"flag"
+	"fmt"
 	"net/netip"
 	"os"
 	"reflect"
@@ -51,6 +52,35 @@ func TestAnswers(t *testing.T) {
 			if expected := readTestFile(t, name+".answer"); answer != expected {
 				t.Errorf("%s: answer:\n%s\nexpected:\n%s", name, answer, expected)
 			}
+		}
+	}
+}
+
+func TestPlaybackProfile(t *testing.T) {
+	for _, test := range []struct {
+		name, username, profiles, expectedProfile string
+		isBaselineOnly                            bool
+	}{
+		{"Chromium in software", "-", "42001f 42e01f 4d001f f4001f", "f4001f", false},
+		{"Chromium in hardware", "-", "42001f 42e01f 4d001f f4001f 64001f", "64001f", false},
+		{"Safari", "-", "640C1F 42e01f", "640c1f", false},
+		{"Firefox", "mozilla...THIS_IS_SDPARTA-140.0", "42e01f", "42e01f", false},
+		{"Main", "-", "42e01f 4d001f", "4d001f", true},
+		{"Baseline", "-", "42e01f", "42e01f", true},
+		{"malformed", "-", "64", "42e01f", true},
+	} {
+		parameters := NewOfferParameters()
+		parameters.Audio.Enabled = false
+		text := strings.Replace(BuildOffer(WHEP, testTransport, parameters), "o=-", "o="+test.username, 1)
+		var payloadTypes string
+		for index, profile := range strings.Fields(test.profiles) {
+			payloadTypes += fmt.Sprint(" ", 110+index)
+			text += fmt.Sprintf("a=rtpmap:%d H264/90000\r\na=fmtp:%[1]d packetization-mode=1;profile-level-id=%s\r\n", 110+index, profile)
+		}
+		offer, err := ParseOffer(strings.Replace(text, " 106 107", payloadTypes, 1), WHEP)
+		requireNoError(t, err)
+		if profile := offer.getProfileLevelID(); profile != test.expectedProfile || offer.IsBaselineOnly != test.isBaselineOnly {
+			t.Errorf("%+v: profile = %s, IsBaselineOnly = %v", test, profile, offer.IsBaselineOnly)
 		}
 	}
 }

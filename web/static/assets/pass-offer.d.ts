@@ -11,6 +11,7 @@ export interface BrowserProfile {
     certificate: RTCCertificate;
     certificateDigest: number[];
     profileLevelId: string;
+    decodesHighProfile: boolean;
 }
 export interface PassCredentials {
     ufrag: string;

@@ -4,10 +4,12 @@ const UFRAG_VERSION = 1;
 const NONCE_SIZE = 12;
 /** A flag in the start mode: the nonce begins with the player's age and limits. */
 const HAS_FIELDS = 0x80;
+/** A flag in the start mode: the decoder may lack the High profile. */
+const IS_BASELINE_ONLY = 0x40;
 /** A certificate lasts 30 days, and RTCPeerConnection refuses an expired one. */
 const MIN_CERTIFICATE_LIFETIME_MS = 60000;
 /** The most capable decoder comes first: High decodes Main and Constrained Baseline too. */
-const PROFILE_PREFIXES = ["64", "4d", "42"];
+const PROFILE_PREFIXES = ["64", "f4", "4d", "42"];
 export var StartMode;
 (function (StartMode) {
     StartMode[StartMode["CachedKeyframe"] = 0] = "CachedKeyframe";
@@ -36,7 +38,9 @@ async function createBrowserProfile() {
     if (!fingerprint || !profileLevelId)
         throw new Error("the browser offers no sha-256 fingerprint or no usable H.264 profile");
     const certificateDigest = fingerprint.split(":").map((byte) => parseInt(byte, 16));
-    return { certificate, certificateDigest, profileLevelId };
+    // Firefox offers only Baseline, but its decoders have High.
+    const decodesHighProfile = /^(64|f4)/.test(profileLevelId) || /^o=mozilla\.\.\./m.test(sdp);
+    return { certificate, certificateDigest, profileLevelId, decodesHighProfile };
 }
 function encodeText(text) {
     return new TextEncoder().encode(text);
@@ -52,7 +56,8 @@ export async function createCredentials(pass, browser, start, ageMs = 0, limits)
     fields.setUint32(0, ageMs);
     fields.setUint16(4, ((_a = limits === null || limits === void 0 ? void 0 : limits.max_bitrate) !== null && _a !== void 0 ? _a : 0) / 1000);
     fields.setUint16(6, (_b = limits === null || limits === void 0 ? void 0 : limits.display_size) !== null && _b !== void 0 ? _b : 0);
-    const header = [UFRAG_VERSION, start | HAS_FIELDS, ...nonce, ...pass.sealed, ...browser.certificateDigest];
+    const flags = HAS_FIELDS | (browser.decodesHighProfile ? 0 : IS_BASELINE_ONLY);
+    const header = [UFRAG_VERSION, start | flags, ...nonce, ...pass.sealed, ...browser.certificateDigest];
     const ufrag = encodeBase64([...header, ...encodeText(pass.show)]);
     const [tag, digest] = await Promise.all([
         crypto.subtle.sign("HMAC", pass.secret, encodeText(`liverelay ice-pwd ${ufrag}`)),
