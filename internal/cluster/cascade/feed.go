@@ -6,10 +6,15 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/shows/succession"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
-// backendInputTimeout is the longest delay of a publisher's start while no voter answers.
-const backendInputTimeout = 400 * time.Millisecond
+// The delay between two queries for a publisher's cues doubles from minInputRetryDelay to maxInputRetryDelay.
+const (
+	minInputRetryDelay = 500 * time.Millisecond
+	maxInputRetryDelay = 16 * time.Second
+)
 
 // holderKind is who holds a Feed.
 type holderKind uint8
@@ -70,16 +75,29 @@ func (m *Manager) AddHost(show string, host origin.Host) *origin.Publication {
 		feed.source.RemoveHost(now, closed)
 	})
 	if publication.State() == origin.StateLoading {
-		m.startWorker(func(ctx context.Context) {
-			ctx, cancel := context.WithTimeout(ctx, backendInputTimeout)
-			defer cancel()
-			input, _ := m.options.Registry.FetchBackendInput(ctx, show) // The first decision brings it too.
-			now := m.lock()
-			defer m.mutex.Unlock()
-			feed.source.FinishLoading(now, publication, input)
-		})
+		m.startWorker(func(ctx context.Context) { m.loadBackendInput(ctx, feed, publication) })
 	}
 	return publication
+}
+
+// loadBackendInput lets publication start after the first query. The leader's first decision has the cues too, but there
+// may be no leader.
+func (m *Manager) loadBackendInput(ctx context.Context, feed *feedState, publication *origin.Publication) {
+	deadline := time.Now().Add(succession.InputTimeout)
+	for delay, isMissing := minInputRetryDelay, true; isMissing && ctx.Err() == nil; delay = min(2*delay, maxInputRetryDelay) {
+		input, _ := m.options.Registry.FetchBackendInput(ctx, feed.show) // A failure gives the zero value.
+		now := m.lock()
+		// The previous origin's frames have the cues too, and this feed pulls them while the publisher waits.
+		for input.Show == "" && now.Before(deadline) && feed.source.AwaitsPreviousFrames(now) && ctx.Err() == nil {
+			m.mutex.Unlock()
+			periodic.Sleep(ctx, min(origin.HeartbeatPollInterval, deadline.Sub(now)))
+			now = m.lock()
+		}
+		isMissing = feed.source.FinishLoading(now, publication, input)
+		if m.mutex.Unlock(); isMissing {
+			periodic.Sleep(ctx, delay)
+		}
+	}
 }
 
 // addHolder requires Manager.mutex.

@@ -192,6 +192,40 @@ func TestFirstFrameAtANewOriginHasTheConfirmedCuesAndSettings(t *testing.T) {
 	})
 }
 
+func TestNewOriginWithoutAnyVoterTakesTheCuesFromTheRelaysOfTheShow(t *testing.T) {
+	runFleet(t, 3, []int{4}, func(t *testing.T, f *fleet) {
+		ranked := f.regions[0]
+		backend := f.registry.StartClient(f.ctx, f.network.AddNode(f.ctx, "backend:1").Client, state.Node{})
+		posted, err := cue.New(time.Now(), "sale", nil, time.Hour)
+		_, postErr := backend.PostCue(f.ctx, testShow, posted)
+		if err := errors.Join(err, postErr); err != nil {
+			t.Fatal(err)
+		}
+		startPublisher := func(originNode *node, host origin.Host) *origin.Publication {
+			host.OfferTime = originNode.NewOfferTime()
+			publication := originNode.AddHost(testShow, host)
+			publication.AppendFrame(&media.Frame{
+				Track: media.FirstVideoTrack, Keyframe: true, Data: []byte{0, 0, 0, 1, 0x65, 1}, CaptureTime: time.Now().UnixMicro(),
+			})
+			time.Sleep(succession.InputTimeout + tickInterval)
+			return publication
+		}
+		for _, relay := range ranked[1:3] {
+			defer relay.Acquire(testShow).Release()
+		}
+		host := origin.Host{PreviousID: ranked[0].NewOfferTime().UnixMicro()}
+		startPublisher(ranked[0], host)
+		f.registry.Kill(0)
+		ranked[0].kill()
+		checkState(t, "reconnected publisher", startPublisher(ranked[3], host), origin.StateActive)
+		var reader cue.Reader
+		messages := reader.ReadCues(ranked[3].FindStream(testShow).GetLatest(media.FirstVideoTrack))
+		if len(messages) != 1 || messages[0].ID != "sale" || messages[0].TTLSeconds != 3600 || messages[0].AgeMillis < 900 {
+			t.Errorf("cues of the first frame = %+v, expected sale with its lifetime and age", messages)
+		}
+	})
+}
+
 func TestPublisherStartsReconnectsAndIsWatchedEverywhereWithoutAnyVoter(t *testing.T) {
 	runFleet(t, 3, []int{4, 4}, func(t *testing.T, f *fleet) {
 		f.registry.Kill(0)
@@ -199,7 +233,7 @@ func TestPublisherStartsReconnectsAndIsWatchedEverywhereWithoutAnyVoter(t *testi
 		host := makeHost(1)
 		host.PreviousID = first.NewOfferTime().UnixMicro()
 		viewers := startObservers(slices.Concat(f.regions...)...)
-		const startLimit = backendInputTimeout + simulatedBackboneDelay + coldStartTime + 2*frameInterval
+		const startLimit = succession.InputTimeout + simulatedBackboneDelay + coldStartTime + 2*frameInterval
 		for _, next := range []*node{first, second} {
 			next.startHostAs(testShow, host)
 			time.Sleep(time.Minute)

@@ -9,6 +9,7 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/route"
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/media/cue"
 	"github.com/liverelay/liverelay/internal/shows"
 	"github.com/liverelay/liverelay/internal/shows/succession"
 )
@@ -58,14 +59,21 @@ func (s *Source) AddHost(now time.Time, host Host, onClose func(*Publication)) *
 	return added
 }
 
-// FinishLoading takes one voter's cues and settings of the show, or the zero value if none has answered.
-func (s *Source) FinishLoading(now time.Time, publication *Publication, input succession.Decision) {
-	if publication.state != StateLoading {
-		return
+// FinishLoading takes one voter's cues and settings of the show, or the zero value if none has answered. It reports whether
+// publication still lacks them, and may then be called again.
+func (s *Source) FinishLoading(now time.Time, publication *Publication, input succession.Decision) (isMissing bool) {
+	if publication.state.IsFinal() || s.decision.Show != "" {
+		return false
 	}
 	publication.finishLoading()
 	s.decision = input
 	s.distributeDecision(now)
+	return input.Show == ""
+}
+
+// AwaitsPreviousFrames reports whether the show has a live route, and no frame of it has arrived.
+func (s *Source) AwaitsPreviousFrames(now time.Time) bool {
+	return s.route.IsLive(now) && s.lastMediaOffset.Load() == 0
 }
 
 func (s *Source) distributeDecision(now time.Time) {
@@ -166,6 +174,9 @@ func (s *Source) describeSituation(now time.Time, p *Publication) succession.Sit
 
 // startGeneration gives publication a generation above every position that this relay knows.
 func (s *Source) startGeneration(now time.Time, publication *Publication) {
+	if s.decision.Show == "" && s.active != publication && !s.isEndedByOperator {
+		publication.setCues(cue.RecoverCues(s.Stream.ListStartFrames(), time.Duration(s.relay.registryLead.Load())))
+	}
 	if s.active != nil && s.active != publication {
 		s.displaceActive(now)
 	}

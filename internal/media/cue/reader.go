@@ -49,3 +49,22 @@ func (m Message) IsExpired(arrivalTime time.Time) bool {
 	return arrivalTime.Sub(time.UnixMilli(m.WriteTimeMillis)) > maxLiveDelay &&
 		arrivalTime.Sub(m.GetPostTime()) >= time.Duration(m.TTLSeconds)*time.Second
 }
+
+// RecoverCues returns the cues that a Writer with clockLead had at the latest video in frames, which start at a keyframe.
+func RecoverCues(frames []*media.Frame, clockLead time.Duration) (cues []Cue) {
+	for _, frame := range slices.Backward(frames) {
+		if !frame.Track.IsVideo() {
+			continue
+		}
+		messages := parseMessages(frame)
+		for _, message := range messages {
+			postTime := messages[0].WriteTimeMillis - message.AgeMillis + clockLead.Milliseconds()
+			expiry := postTime + message.TTLSeconds*time.Second.Milliseconds()
+			cues = append(cues, Cue{ID: message.ID, Key: message.Key, Data: message.Data, PostTime: postTime, Expiry: expiry})
+		}
+		if len(messages) > 0 || frame.Keyframe { // Each such frame has all cues.
+			break
+		}
+	}
+	return cues
+}

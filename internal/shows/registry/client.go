@@ -23,12 +23,7 @@ const (
 	// maxPingTimeout applies in a large fleet while the leader is slow, because new connections would make it slower. It
 	// lets a client with publishers find another leader before its session expires.
 	maxPingTimeout = 3 * time.Second
-	// The delay between the starts of two attempts to reach a voter doubles from minRedialDelay to maxRedialDelay, with jitter.
-	minRedialDelay = 50 * time.Millisecond
-	maxRedialDelay = time.Second
-	// redialInterval is how long an attempt may take before another starts beside it, which finds a healed network
-	// sooner than TCP's retransmissions do.
-	redialInterval = 2 * time.Second
+	largeFleetSize = 200
 	// spareRedialInterval follows the end of a spare connection.
 	spareRedialInterval = 10 * time.Second
 )
@@ -37,7 +32,7 @@ const (
 type ClientOptions struct {
 	// Node describes the client's session. A store has no session, and leaves it zero.
 	Node state.Node
-	// Voters are RPC addresses, and NearVoters those of them in the client's region.
+	// Voters are RPC addresses in the order of consensus.Options.Voters, and NearVoters those of them in the client's region.
 	Voters, NearVoters []string
 	RPCClient          *rpc.Client
 	// GetRegionTime is the clock until the registry has answered.
@@ -64,10 +59,16 @@ type Client struct {
 	isPingUnanswered      bool
 	// pingDuration is that of the stream's latest answered ping, or maxPingTimeout before the first.
 	pingDuration time.Duration
-	isLargeFleet bool
-	clock        clockEstimate
-	reports      reportTable
-	events       eventQueue
+	// sessionCount and leaderTime are those of the leader's latest message.
+	sessionCount             int
+	leaderTime, redirectTime time.Time
+	// voterOrder is replaced and never modified. It starts with the voter that has answered the latest query, in queryDuration.
+	voterOrder    []string
+	orderTime     time.Time
+	queryDuration time.Duration
+	clock         clockEstimate
+	reports       reportTable
+	events        eventQueue
 }
 
 type call struct {
@@ -83,6 +84,7 @@ type call struct {
 func NewClient(options ClientOptions) *Client {
 	c := &Client{options: options, wake: make(signal, 1), calls: map[uint64]*call{}, silenceTime: time.Now()}
 	c.reports = reportTable{latest: map[succession.ConnectionID]*trackedReport{}, unanswered: map[succession.ConnectionID]*trackedReport{}}
+	c.voterOrder = orderVoters(&options)
 	c.events.available = sync.NewCond(&c.mutex)
 	if options.Node.Name != "" {
 		c.session = state.SessionID(rand.Uint64() | 1)
@@ -92,8 +94,16 @@ func NewClient(options ClientOptions) *Client {
 
 // Run keeps a stream to the leader until ctx ends.
 func (c *Client) Run(ctx context.Context) {
-	for ctx.Err() == nil {
-		err := c.runStream(ctx)
+	for previousAddress := ""; ; {
+		streamContext, closeStream := context.WithCancel(ctx)
+		voter := c.findLeader(streamContext, previousAddress)
+		if voter == nil {
+			closeStream()
+			return
+		}
+		previousAddress = voter.address
+		err := c.runStream(streamContext, voter)
+		closeStream()
 		c.handleDisconnection()
 		if ctx.Err() == nil {
 			c.options.Logger.Info("lost the registry's leader", "error", err)
@@ -102,66 +112,12 @@ func (c *Client) Run(ctx context.Context) {
 	}
 }
 
-// voterStream is a stream to the voter at address.
-type voterStream struct {
-	*rpc.Stream
-	address string
-}
-
-// connect waits at all voters, and returns the first stream on which the leader speaks, or nil once ctx has ended.
-func (c *Client) connect(ctx context.Context) *voterStream {
-	search, stopSearch := context.WithCancel(ctx)
-	defer stopSearch()
-	streams := make(chan *voterStream)
-	tryVoter := func(address string, opened, failed func()) {
-		defer failed()
-		streamContext, closeStream := context.WithCancel(ctx)
-		keepStream := context.AfterFunc(search, closeStream)
-		stream, err := c.options.RPCClient.OpenStream(streamContext, address, streamPath)
-		if err == nil {
-			opened()
-			var greeting []byte
-			if greeting, err = stream.Receive(state.SessionTimeout); err == nil {
-				err = state.Decode(greeting, &leaderMessage{})
-			}
-		}
-		if err == nil && keepStream() {
-			select {
-			case streams <- &voterStream{stream, address}:
-				return
-			case <-search.Done():
-			}
-		}
-		closeStream()
-	}
-	for _, address := range c.options.Voters {
-		go func() {
-			for delay := minRedialDelay; search.Err() == nil; delay = min(2*delay, maxRedialDelay) {
-				attempt, endAttempt := context.WithCancel(search)
-				timer, nextAttemptTime := time.AfterFunc(redialInterval, endAttempt), time.Now().Add(delay/2+rand.N(delay/2))
-				go tryVoter(address, func() { timer.Stop() }, endAttempt)
-				<-attempt.Done()
-				periodic.Sleep(search, time.Until(nextAttemptTime))
-			}
-		}()
-	}
-	select {
-	case stream := <-streams:
-		return stream
-	case <-ctx.Done():
-		return nil
-	}
-}
-
-func (c *Client) runStream(ctx context.Context) error {
+func (c *Client) runStream(ctx context.Context, voter *voterStream) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	defer cancel()
-	voter := c.connect(ctx)
-	if voter == nil {
-		return ctx.Err()
-	}
+	defer voter.Close()
 	stream, isNearLeader := newRedundantStream(ctx, voter.Stream, 1), slices.Contains(c.options.NearVoters, voter.address)
 	c.mutex.Lock()
 	c.isConnected, c.reports.mustOpenSession = true, c.session != 0
@@ -222,7 +178,7 @@ func (c *Client) checkHeartbeat(now time.Time) bool {
 	case c.isPingUnanswered:
 		c.wake.raise() // The leader needs the heartbeat also if its own messages are late.
 		timeout := pingTimeout
-		if c.isLargeFleet {
+		if c.sessionCount > largeFleetSize {
 			timeout = min(max(timeout, 3*c.pingDuration), maxPingTimeout)
 		}
 		return now.Sub(c.pingTime) < timeout
@@ -269,7 +225,7 @@ func (c *Client) handleMessage(message *leaderMessage) {
 		c.clock.addSample(c.pingTime, time.Now(), time.UnixMicro(message.Time))
 		c.isPingUnanswered, c.silenceTime, c.pingDuration = false, time.Time{}, time.Since(c.pingTime)
 	}
-	c.isLargeFleet = message.IsLargeFleet
+	c.sessionCount, c.leaderTime = message.SessionCount, time.UnixMicro(message.Time)
 	c.sendInterval.Store(int64(message.SendInterval))
 	c.events.addEvents(message)
 	c.mutex.Unlock()

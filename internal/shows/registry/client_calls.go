@@ -4,12 +4,10 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/media/cue"
-	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/shows"
 	"github.com/liverelay/liverelay/internal/shows/state"
 	"github.com/liverelay/liverelay/internal/shows/succession"
@@ -19,9 +17,6 @@ const (
 	// maxCallCount is 4 s of the target's 5,000 cues a second.
 	maxCallCount = 20_000
 	retryAfter   = time.Second
-	// nearVoterTimeout is how long the voters of other regions are not asked, and hedgeDelay the time between two voters.
-	nearVoterTimeout = 200 * time.Millisecond
-	hedgeDelay       = 100 * time.Millisecond
 	// maxEventSize is that of a posted event's Data.
 	maxEventSize = 4096
 )
@@ -126,46 +121,4 @@ func getOnlyShow(answer reply, err error) (state.ShowInfo, error) {
 func (c *Client) ListShows(ctx context.Context, after string, limit int) ([]state.ShowInfo, error) {
 	answer, err := c.sendRequest(ctx, request{Show: after, Limit: max(1, limit)})
 	return answer.Shows, err
-}
-
-// FetchStates returns the state of each show at one voter, and needs no majority.
-func (c *Client) FetchStates(ctx context.Context, shows []string) ([]control.ShowState, error) {
-	answer, err := c.queryVoter(ctx, localQuery{Shows: shows})
-	if err == nil && len(answer.States) != len(shows) {
-		return nil, fmt.Errorf("a voter has returned %d states, expected %d", len(answer.States), len(shows))
-	}
-	return answer.States, err
-}
-
-// FetchBackendInput returns a decision with only the Cues and the Patch that one voter has of show. It needs no majority.
-func (c *Client) FetchBackendInput(ctx context.Context, show string) (succession.Decision, error) {
-	answer, err := c.queryVoter(ctx, localQuery{StartingShow: show})
-	if err != nil {
-		return succession.Decision{}, err
-	}
-	return succession.Decision{Show: show, Cues: answer.Cues, Patch: answer.Patch}, nil
-}
-
-// ListNodes returns the nodes of region whose session is open or has expired within an hour. It needs no majority.
-func (c *Client) ListNodes(ctx context.Context, region string) ([]state.Node, error) {
-	answer, err := c.queryVoter(ctx, localQuery{Region: region})
-	return answer.Nodes, err
-}
-
-// queryVoter prefers a voter of this region that has a leader, then any with a leader, and then any other.
-func (c *Client) queryVoter(ctx context.Context, query localQuery) (localAnswer, error) {
-	callVoters := func(addresses []string, timeout time.Duration) (localAnswer, error) {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		return rpc.CallHedged[localQuery, localAnswer](ctx, c.options.RPCClient, addresses, localQueryPath, query, min(hedgeDelay, timeout/4))
-	}
-	near, nearErr := callVoters(c.options.NearVoters, nearVoterTimeout)
-	if nearErr == nil && (near.HasLeader || slices.Equal(c.options.NearVoters, c.options.Voters) || !c.IsConnected()) {
-		return near, nil
-	}
-	answer, err := callVoters(c.options.Voters, rpc.DefaultTimeout)
-	if err != nil && nearErr == nil {
-		return near, nil
-	}
-	return answer, err
 }

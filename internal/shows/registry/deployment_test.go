@@ -43,6 +43,10 @@ type deployment struct {
 	isCut func(from, to string) bool
 	// clientDelay is added between a voter and any other node of another region, in nanoseconds.
 	clientDelay atomic.Int64
+	// getDelay, if set, replaces all other delays.
+	getDelay atomic.Pointer[func(from, to string) time.Duration]
+	// These count the requests of all testNodes.
+	callCount, openedStreamCount atomic.Int64
 }
 
 func getRegion(address string) string {
@@ -69,6 +73,9 @@ func startDeployment(t testing.TB, addresses []string, configure ...func(int, *r
 	d.ctx, d.stop = context.WithCancel(t.Context())
 	d.network = &rpctest.Network{
 		GetDelay: func(from, to string) time.Duration {
+			if getDelay := d.getDelay.Load(); getDelay != nil {
+				return (*getDelay)(from, to)
+			}
 			if getRegion(from) == getRegion(to) {
 				return time.Millisecond / 4
 			}
@@ -126,7 +133,7 @@ func (d *deployment) createNode(name string) *testNode {
 	n.Client = registry.NewClient(registry.ClientOptions{
 		Node: state.Node{Name: name, Region: getRegion(name), Role: "relay"}, Voters: d.Addresses,
 		NearVoters: slices.DeleteFunc(slices.Clone(d.Addresses), func(address string) bool { return getRegion(address) != getRegion(name) }),
-		RPCClient:  n.process.Client, GetRegionTime: time.Now, Logger: slog.New(slog.DiscardHandler),
+		RPCClient:  rpc.NewClientWithTransport(requestRecorder{d, n.process}), GetRegionTime: time.Now, Logger: slog.New(slog.DiscardHandler),
 	})
 	go n.Run(n.ctx)
 	n.SetDecisionHandler(func(decision succession.Decision) {

@@ -29,7 +29,6 @@ const (
 	maxSpareCount   = 32
 	maxMessageRate  = 6000
 	maxSendInterval = 50 * time.Millisecond
-	largeFleetSize  = 200
 )
 
 // leadership is what the leader knows beyond the log: heartbeats, streams and lent events. Service.mutex guards it.
@@ -214,7 +213,7 @@ func (l *leadership) takeOutput(client *servedClient) leaderMessage {
 	message := client.output
 	client.output = leaderMessage{}
 	message.Time, message.PendingEventCount = now.UnixMicro(), l.state.GetStatistics().PendingEventCount
-	message.IsLargeFleet = len(l.state.Sessions) > largeFleetSize
+	message.SessionCount = len(l.state.Sessions)
 	if l.cueClientCount > maxSpareCount {
 		message.SendInterval = min(time.Duration(l.cueClientCount)*time.Second/maxMessageRate, maxSendInterval)
 	}

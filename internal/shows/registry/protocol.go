@@ -29,8 +29,7 @@ const (
 	MaxPageSize = 50_000
 )
 
-// clientMessage is also a heartbeat. A stream begins with an empty leaderMessage, so a client that has opened streams to
-// all voters uses the first one that speaks.
+// clientMessage is also a heartbeat. A client sends none before the leader's first, empty leaderMessage.
 type clientMessage struct {
 	// Session is 0 for a client without a session.
 	Session state.SessionID `cbor:"1,keyasint,omitzero"`
@@ -72,8 +71,16 @@ type leaderMessage struct {
 	SpareKey string `cbor:"8,keyasint,omitzero"`
 	// SendInterval is the least time between two messages of the stream, in each direction.
 	SendInterval time.Duration `cbor:"9,keyasint,omitzero"`
-	// IsLargeFleet means that there are over largeFleetSize sessions, whose new connections can overload the voters.
-	IsLargeFleet bool `cbor:"10,keyasint,omitzero"`
+	// SessionCount tells how many other clients would open new connections together with this one.
+	SessionCount int `cbor:"10,keyasint,omitzero"`
+	// Redirect is the only field in the messages that precede the leader's first.
+	Redirect *redirect `cbor:"11,keyasint,omitzero"`
+}
+
+// redirect comes from a voter that does not lead: after each change of its leader, and every idleHeartbeatInterval.
+type redirect struct {
+	// LeaderIndex is nil without a leader. It is only a hint, because a client may have a previous list of voters.
+	LeaderIndex *uint `cbor:"1,keyasint,omitzero"`
 }
 
 type reply struct {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"sync/atomic"
+	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/shows/state"
@@ -13,6 +14,8 @@ const (
 	// Copies beyond these limits are left out, which costs only their gain.
 	maxCopySize     = 64 << 10
 	copyQueueLength = 16
+	// maxElectionWait is how long a voter keeps a stream before the client's first message, which follows the leader's.
+	maxElectionWait = time.Minute
 )
 
 // redundantStream is a client's stream to the leader. While it has a spare connection, that carries a copy of each message,
@@ -48,8 +51,12 @@ func newRedundantStream(ctx context.Context, primary *rpc.Stream, previousReceiv
 		copiesToSend: make(chan []byte, copyQueueLength), primaryMessages: make(chan []byte), receivedCopies: make(chan numberedMessage),
 	}
 	go func() {
-		for ctx.Err() == nil {
-			message, err := primary.Receive(state.SessionTimeout)
+		timeout := state.SessionTimeout
+		if previousReceivedCount == 0 {
+			timeout = maxElectionWait
+		}
+		for ; ctx.Err() == nil; timeout = state.SessionTimeout {
+			message, err := primary.Receive(timeout)
 			if err != nil {
 				fail(err)
 				return

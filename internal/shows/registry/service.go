@@ -13,11 +13,15 @@ import (
 	"github.com/liverelay/liverelay/internal/consensus"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/shows/state"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 const (
 	// forwardingDelay is how long a follower lets a client try to reach the leader by itself.
 	forwardingDelay = time.Second
+	// maxForwardingDials bounds a follower's concurrent handshakes with the leader, so that a leader which is slow to accept
+	// its clients does not get each of them twice.
+	maxForwardingDials = 32
 	// slewDivisor makes a log's time that is ahead of the region's run 5% slower, until they meet.
 	slewDivisor = 20
 )
@@ -35,6 +39,8 @@ type ServiceOptions struct {
 type Service struct {
 	options ServiceOptions
 	group   *consensus.Group
+	// forwardingDials has an item for each one in progress.
+	forwardingDials chan struct{}
 
 	// mutex also guards each leadership. Group.Submit may call back at once, so its caller must not hold it.
 	mutex priorityMutex
@@ -55,7 +61,7 @@ type Service struct {
 type term struct {
 	ctx    context.Context
 	end    context.CancelFunc
-	leader string
+	leader consensus.Leader
 	// leadership is nil unless this voter leads.
 	leadership *leadership
 }
@@ -68,7 +74,7 @@ type appliedCommand struct {
 
 // NewService returns the state machine for a group, whose clock must be GetTime. Call RegisterHandlers and Run next.
 func NewService(options ServiceOptions) *Service {
-	s := &Service{options: options, state: state.New(), term: &term{}}
+	s := &Service{options: options, state: state.New(), term: &term{}, forwardingDials: make(chan struct{}, maxForwardingDials)}
 	s.term.ctx, s.term.end = context.WithCancel(context.Background())
 	return s
 }
@@ -152,7 +158,7 @@ func (s *Service) Run(ctx context.Context) {
 	defer s.replaceTerm(nil)
 	for ctx.Err() == nil {
 		leader, leaderChanged := s.group.GetLeader()
-		next := &term{leader: leader.Address}
+		next := &term{leader: leader}
 		if next.ctx, next.end = context.WithCancel(context.WithoutCancel(ctx)); leader.IsLocal {
 			next.leadership = newLeadership(next.ctx, s)
 			go next.leadership.run()
@@ -178,33 +184,69 @@ func (s *Service) getTerm() *term {
 	return s.term
 }
 
-// serveStream keeps the stream silent until this voter leads, or the client has found no other way to the leader.
+// serveStream redirects the client until this voter leads, or the client has found no other way to the leader.
 func (s *Service) serveStream(primary *rpc.Stream, mayForward bool) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	stream := newRedundantStream(ctx, primary, 0)
-	for current := s.getTerm(); current != nil; current = s.getTerm() {
+	for current := s.getTerm(); current != nil && stream.ctx.Err() == nil; current = s.getTerm() {
 		if current.leadership != nil {
 			defer context.AfterFunc(current.ctx, stream.Close)()
 			current.leadership.serveClient(stream)
 			return
 		}
-		var forwardingTimer <-chan time.Time
-		if mayForward && current.leader != "" {
-			forwardingTimer = time.After(forwardingDelay)
+		if leaderStream := s.redirectClient(stream, current, mayForward); leaderStream != nil {
+			forwardStream(stream, leaderStream)
+			return
+		}
+	}
+}
+
+// redirectClient returns a stream to the leader for forwarding, or nil once stream or current has ended.
+func (s *Service) redirectClient(stream *redundantStream, current *term, mayForward bool) *rpc.Stream {
+	ctx, cancel := context.WithCancel(stream.ctx)
+	defer cancel()
+	defer context.AfterFunc(current.ctx, cancel)()
+	var message redirect
+	leaderStreams := make(chan *rpc.Stream)
+	if current.leader.Address != "" {
+		if message.LeaderIndex = new(uint(current.leader.Index)); mayForward {
+			go s.dialLeader(ctx, current, leaderStreams)
+		}
+	}
+	// The numbers of a redundantStream start with the leader's first message.
+	for stream.primary.Send(state.Encode(leaderMessage{Redirect: &message})) == nil {
+		select {
+		case leaderStream := <-leaderStreams:
+			return leaderStream
+		case <-ctx.Done():
+			return nil
+		case <-time.After(idleHeartbeatInterval):
+		}
+	}
+	stream.Close()
+	<-ctx.Done()
+	return nil
+}
+
+// dialLeader makes an attempt after each forwardingDelay, until one succeeds or ctx ends.
+func (s *Service) dialLeader(ctx context.Context, current *term, results chan<- *rpc.Stream) {
+	for periodic.Sleep(ctx, forwardingDelay); ctx.Err() == nil; periodic.Sleep(ctx, forwardingDelay) {
+		select {
+		case s.forwardingDials <- struct{}{}:
+		case <-ctx.Done():
+			return
+		}
+		leaderStream, err := s.options.RPCClient.OpenStream(current.ctx, current.leader.Address, forwardedStreamPath)
+		if <-s.forwardingDials; err != nil {
+			continue
 		}
 		select {
-		case <-stream.ctx.Done():
-			return
-		case <-stream.primaryMessages: // A client sends nothing first.
-			return
-		case <-forwardingTimer:
-			if leaderStream, err := s.options.RPCClient.OpenStream(current.ctx, current.leader, forwardedStreamPath); err == nil {
-				forwardStream(stream, leaderStream)
-				return
-			}
-		case <-current.ctx.Done():
+		case results <- leaderStream:
+		case <-ctx.Done():
+			leaderStream.Close()
 		}
+		return
 	}
 }
 

@@ -11,6 +11,8 @@ const (
 	SilenceTimeout      = 5 * time.Second
 	// SourceSilenceTimeout sets Report.IsSourceSilent.
 	SourceSilenceTimeout = 1250 * time.Millisecond
+	// InputTimeout is the longest delay of a publisher's start while no voter is known to be alive.
+	InputTimeout = 400 * time.Millisecond
 	// RegistryTimeout is how long a relay waits for the registry before it acts alone.
 	RegistryTimeout = time.Second
 )
