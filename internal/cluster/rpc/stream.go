@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
@@ -101,12 +102,15 @@ func HandleStream(mux *http.ServeMux, path string, serve func(*Stream)) {
 	})
 }
 
-// Send blocks until the kernel has taken message, or the stream is closed. It does not retain message.
-func (s *Stream) Send(message []byte) error {
-	if len(message) > MaxStreamMessageSize {
-		return fmt.Errorf("message has %d bytes, expected at most %d", len(message), MaxStreamMessageSize)
+// Send blocks until the kernel has taken messages in one write, or the stream is closed. It does not retain them.
+func (s *Stream) Send(messages ...[]byte) error {
+	var framed []byte
+	for _, message := range messages {
+		if len(message) > MaxStreamMessageSize {
+			return fmt.Errorf("message has %d bytes, expected at most %d", len(message), MaxStreamMessageSize)
+		}
+		framed = append(binary.AppendUvarint(slices.Grow(framed, binary.MaxVarintLen32+len(message)), uint64(len(message))), message...)
 	}
-	framed := append(binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen32+len(message)), uint64(len(message))), message...)
 	s.writeSemaphore <- struct{}{}
 	defer func() { <-s.writeSemaphore }()
 	_, err := s.conn.Write(framed)

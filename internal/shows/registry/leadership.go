@@ -24,9 +24,9 @@ const (
 	minPause = time.Second
 	// maxApplyLag is the lag beyond which the backend's commands get 429. The accepted ones then still meet their deadlines.
 	maxApplyLag = 250 * time.Millisecond
-	// maxSpareCount cue clients get a spare connection. With more, all clients share maxMessageRate messages a second in each
-	// direction, because each message is a packet. See journal/registry-at-fleet-size.md.
-	maxSpareCount   = 32
+	// With over maxUnpacedCount cue clients, all clients share maxMessageRate messages a second in each direction, because
+	// each message is a packet. See journal/registry-at-fleet-size.md.
+	maxUnpacedCount = 32
 	maxMessageRate  = 6000
 	maxSendInterval = 50 * time.Millisecond
 )
@@ -41,8 +41,8 @@ type leadership struct {
 	// cueIndex counts the confirmations.
 	cueIndex uint64
 	lender   lender
-	// cueClientCount counts the clients with isCueClient, and spareCount those with a spareKey.
-	cueClientCount, spareCount int
+	// cueClientCount counts the clients with a spareKey.
+	cueClientCount int
 	// spareOffers maps each servedClient.spareKey to its *redundantStream.
 	spareOffers sync.Map
 }
@@ -66,10 +66,9 @@ type confirmation struct {
 
 // servedClient is one stream.
 type servedClient struct {
-	stream *redundantStream
-	// isCueClient means that the stream has carried a post or its confirmation.
-	isCueClient, isRemoved bool
-	// spareKey is empty without an offer.
+	stream    *redundantStream
+	isRemoved bool
+	// spareKey is empty until the stream has carried a post or its confirmation.
 	spareKey string
 	session  state.SessionID
 	wake     signal
@@ -214,7 +213,7 @@ func (l *leadership) takeOutput(client *servedClient) leaderMessage {
 	client.output = leaderMessage{}
 	message.Time, message.PendingEventCount = now.UnixMicro(), l.state.GetStatistics().PendingEventCount
 	message.SessionCount = len(l.state.Sessions)
-	if l.cueClientCount > maxSpareCount {
+	if l.cueClientCount > maxUnpacedCount {
 		message.SendInterval = min(time.Duration(l.cueClientCount)*time.Second/maxMessageRate, maxSendInterval)
 	}
 	for show := range client.changedShows {
@@ -272,28 +271,22 @@ func (l *leadership) removeClient(client *servedClient) {
 	if link := l.links[client.session]; link != nil && link.client == client {
 		link.client = nil
 	}
-	if client.isRemoved = true; client.isCueClient {
+	if client.isRemoved = true; client.spareKey != "" {
 		l.cueClientCount--
-	}
-	if client.spareKey != "" {
-		l.spareCount--
 		l.spareOffers.Delete(client.spareKey)
 	}
 	l.removeBorrower(time.Now(), client)
 }
 
-// addCueClient offers a spare only to the first clients that cues pass, because it doubles their traffic. client may be nil.
+// addCueClient offers a spare, which only the clients that cues pass need. client may be nil.
 func (l *leadership) addCueClient(client *servedClient) {
-	if client == nil || client.isCueClient || client.isRemoved {
+	if client == nil || client.spareKey != "" || client.isRemoved {
 		return
 	}
-	client.isCueClient = true
-	if l.cueClientCount++; l.spareCount < maxSpareCount {
-		l.spareCount++
-		key := rand.Text()
-		client.spareKey, client.output.SpareKey = key, key
-		l.spareOffers.Store(key, client.stream)
-	}
+	l.cueClientCount++
+	key := rand.Text()
+	client.spareKey, client.output.SpareKey = key, key
+	l.spareOffers.Store(key, client.stream)
 }
 
 func (c *servedClient) sendReply(answer reply) {

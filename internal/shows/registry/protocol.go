@@ -121,18 +121,24 @@ func (a localAnswer) IsProvisional() bool { return !a.HasLeader }
 func sendMessages[Message any](
 	ctx context.Context, stream *redundantStream, wake signal, takeOutput func() (_ Message, sendInterval time.Duration),
 ) {
+	var flushTimer <-chan time.Time
 	for {
+		var err error
 		select {
 		case <-ctx.Done():
 			return
+		case <-flushTimer:
+			err = stream.Flush()
 		case <-wake:
-			message, sendInterval := takeOutput()
-			if stream.Send(state.Encode(message)) != nil {
-				stream.Close()
-			}
-			if sendInterval > 0 {
+			if message, sendInterval := takeOutput(); sendInterval == 0 {
+				err = stream.Send(state.Encode(message))
+			} else if err = stream.SendAlternating(state.Encode(message)); err == nil {
 				periodic.Sleep(ctx, sendInterval)
+				flushTimer = time.After(sendInterval)
 			}
+		}
+		if err != nil {
+			stream.Close()
 		}
 	}
 }

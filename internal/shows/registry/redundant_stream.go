@@ -29,7 +29,9 @@ type redundantStream struct {
 
 	// A copy starts with the message's number as a uvarint. The primary has every message, so its numbers are implicit.
 	sentCount    uint64
-	copiesToSend chan []byte
+	copiesToSend chan [][]byte
+	// These hold the messages that only the other connection has carried.
+	heldMessages, heldCopies [][]byte
 
 	primaryMessages             chan []byte
 	receivedCopies              chan numberedMessage
@@ -48,7 +50,7 @@ func newRedundantStream(ctx context.Context, primary *rpc.Stream, previousReceiv
 	ctx, fail := context.WithCancelCause(ctx)
 	s := &redundantStream{
 		primary: primary, ctx: ctx, primaryCount: previousReceivedCount, receivedCount: previousReceivedCount,
-		copiesToSend: make(chan []byte, copyQueueLength), primaryMessages: make(chan []byte), receivedCopies: make(chan numberedMessage),
+		copiesToSend: make(chan [][]byte, copyQueueLength), primaryMessages: make(chan []byte), receivedCopies: make(chan numberedMessage),
 	}
 	go func() {
 		timeout := state.SessionTimeout
@@ -73,15 +75,54 @@ func newRedundantStream(ctx context.Context, primary *rpc.Stream, previousReceiv
 // Close ends both connections.
 func (s *redundantStream) Close() { s.primary.Close() }
 
-// Send is not safe for concurrent use. It never waits for the spare.
+// Send writes message to both connections. Like SendAlternating and Flush, it never waits for the spare, and is not safe for
+// concurrent use.
 func (s *redundantStream) Send(message []byte) error {
-	if s.sentCount++; s.hasSpare.Load() && len(message) <= maxCopySize {
-		select {
-		case s.copiesToSend <- append(binary.AppendUvarint(nil, s.sentCount), message...):
-		default:
-		}
+	s.holdMessage(message)
+	return s.Flush()
+}
+
+// SendAlternating writes message to one connection, and leaves the other's copy to the next write. So the spare adds no
+// packets, and a lost one delays a message only until the next. Flush must follow the last message.
+func (s *redundantStream) SendAlternating(message []byte) error {
+	if s.holdMessage(message); len(s.heldCopies) > len(s.heldMessages) && s.flushSpare() {
+		return nil
 	}
-	return s.primary.Send(message)
+	return s.flushPrimary()
+}
+
+// Flush writes the message that SendAlternating has held back.
+func (s *redundantStream) Flush() error {
+	s.flushSpare()
+	return s.flushPrimary()
+}
+
+func (s *redundantStream) holdMessage(message []byte) {
+	s.heldMessages = append(s.heldMessages, message)
+	if s.sentCount++; s.hasSpare.Load() && len(message) <= maxCopySize {
+		s.heldCopies = append(s.heldCopies, append(binary.AppendUvarint(nil, s.sentCount), message...))
+	}
+}
+
+func (s *redundantStream) flushSpare() (isQueued bool) {
+	copies := s.heldCopies
+	if s.heldCopies = nil; len(copies) == 0 {
+		return false
+	}
+	select {
+	case s.copiesToSend <- copies:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *redundantStream) flushPrimary() error {
+	messages := s.heldMessages
+	if s.heldMessages = nil; len(messages) == 0 {
+		return nil
+	}
+	return s.primary.Send(messages...)
 }
 
 // Receive returns each message once, in order. It is not safe for concurrent use.
@@ -118,8 +159,8 @@ func (s *redundantStream) runSpare(spare *rpc.Stream) {
 	go func() {
 		for ctx.Err() == nil {
 			select {
-			case message := <-s.copiesToSend:
-				_ = spare.Send(message) // Receive fails too.
+			case copies := <-s.copiesToSend:
+				_ = spare.Send(copies...) // Receive fails too.
 			case <-ctx.Done():
 			}
 		}

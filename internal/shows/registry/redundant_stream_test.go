@@ -14,7 +14,66 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/rpc/rpctest"
 )
 
-// The sender has the addresses "primary" and "spare", so that each connection has its own delay.
+// connectStreams gives the sender the addresses "primary" and "spare", so that each connection has its own delay.
+func connectStreams(ctx context.Context, t *testing.T, network *rpctest.Network) (local, remote, localSpare, remoteSpare *rpc.Stream) {
+	accepted := make(chan *rpc.Stream)
+	rpc.HandleStream(network.AddNode(ctx, "receiver").Mux, streamPath, func(stream *rpc.Stream) {
+		accepted <- stream
+		<-ctx.Done()
+	})
+	connect := func(address string) (local, remote *rpc.Stream) {
+		local, err := network.AddNode(ctx, address).Client.OpenStream(ctx, "receiver", streamPath)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return local, <-accepted
+	}
+	local, remote = connect("primary")
+	localSpare, remoteSpare = connect("spare")
+	return local, remote, localSpare, remoteSpare
+}
+
+func TestAlternatingMessagesTakeOneWriteEachAndPassAStalledConnection(t *testing.T) {
+	const messageCount, delay, interval = 21, 40 * time.Millisecond, 30 * time.Millisecond
+	for _, stalled := range []string{"primary", "spare"} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			var isStarted atomic.Bool
+			var writeCount atomic.Int64
+			local, remote, localSpare, remoteSpare := connectStreams(ctx, t, &rpctest.Network{GetDelay: func(from, _ string) time.Duration {
+				if writeCount.Add(1); isStarted.Load() && from == stalled {
+					return time.Second
+				}
+				return delay
+			}})
+			sender, receiver := newRedundantStream(ctx, local, 0), newRedundantStream(ctx, remote, 0)
+			go sender.runSpare(localSpare)
+			go receiver.runSpare(remoteSpare)
+			synctest.Wait()
+			isStarted.Store(true)
+			writeCount.Store(0)
+			startTime := time.Now()
+			go func() {
+				for index := range byte(messageCount) {
+					_ = sender.SendAlternating([]byte{index})
+					time.Sleep(interval)
+				}
+				_ = sender.Flush()
+			}()
+			for index := range messageCount {
+				message, err := receiver.Receive()
+				if elapsed := time.Since(startTime) - time.Duration(index)*interval; err != nil || int(message[0]) != index || elapsed > delay+interval {
+					t.Fatalf("stalled %s: message %d = %v, %v after %v, expected at most %v", stalled, index, message, err, elapsed, delay+interval)
+				}
+			}
+			if time.Sleep(interval); writeCount.Load() != messageCount+1 {
+				t.Errorf("stalled %s: %d writes, expected %d", stalled, writeCount.Load(), messageCount+1)
+			}
+		})
+	}
+}
+
 func TestRedundantStreamDeliversEachMessageOnceInOrderByTheFasterConnection(t *testing.T) {
 	const messageCount, delay, stall = 300, 40 * time.Millisecond, 300 * time.Millisecond
 	for seed := range uint64(20) {
@@ -25,20 +84,7 @@ func TestRedundantStreamDeliversEachMessageOnceInOrderByTheFasterConnection(t *t
 			network := &rpctest.Network{GetDelay: func(from, _ string) time.Duration {
 				return map[bool]time.Duration{false: delay, true: delay + stall}[from == stalled.Load()]
 			}}
-			accepted := make(chan *rpc.Stream)
-			rpc.HandleStream(network.AddNode(ctx, "receiver").Mux, streamPath, func(stream *rpc.Stream) {
-				accepted <- stream
-				<-ctx.Done()
-			})
-			connect := func(address string) (local, remote *rpc.Stream) {
-				local, err := network.AddNode(ctx, address).Client.OpenStream(ctx, "receiver", streamPath)
-				if err != nil {
-					t.Fatal(err)
-				}
-				return local, <-accepted
-			}
-			local, remote := connect("primary")
-			localSpare, remoteSpare := connect("spare")
+			local, remote, localSpare, remoteSpare := connectStreams(ctx, t, network)
 			sender, receiver := newRedundantStream(ctx, local, 0), newRedundantStream(ctx, remote, 0)
 			go receiver.runSpare(remoteSpare)
 			startTime, random := time.Now(), rand.New(rand.NewPCG(seed, 0))
