@@ -51,6 +51,27 @@ func TestTrafficIsLinearIfEveryNodeIsAsked(t *testing.T) {
 	}
 }
 
+func TestSlowRelayKeepsItsStreamsAndRepeatsNoCount(t *testing.T) {
+	runWithDeployment(t, func(d *deployment) {
+		d.addViewers()
+		counts := map[string]int{"shoes": 100}
+		for index := range 1000 {
+			counts[fmt.Sprint("show-", index)] = 1
+		}
+		d.setCounts("eu-relay-1", counts)
+		d.requireCount(176)
+		relay := d.nodes["eu-relay-1"].rpcNode
+		sentSize, resume := relay.SentByteCount.Load(), relay.Pause()
+		time.Sleep(1500 * time.Millisecond)
+		d.requireCount(76, "eu-relay-1")
+		resume()
+		time.Sleep(time.Second)
+		if d.requireCount(176); relay.SentByteCount.Load()-sentSize > 5000 {
+			t.Errorf("the relay has sent %d bytes, expected less than its 1,000 counts", relay.SentByteCount.Load()-sentSize)
+		}
+	})
+}
+
 func TestQueryOfOneNodeOpensNoStream(t *testing.T) {
 	runWithDeployment(t, func(d *deployment) {
 		const secondCount = 60 // Idle traffic is a few periodic messages, whose phase decides a short measurement.

@@ -257,9 +257,19 @@ func (c *Collector) receiveUpdates(ctx context.Context, id sourceID, s *source) 
 		return err
 	}
 	defer stream.Close()
+	// After a silence, the source lacks its counts. They return with the next message, which has only the changes.
+	counts, nodes, messageTime := map[string]int{}, (*nodeReport)(nil), time.Now()
+	silenceTimer := time.AfterFunc(silenceTimeout, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if time.Since(messageTime) >= silenceTimeout {
+			c.clearSource(id, s, fmt.Errorf("stream from %s: the peer has sent nothing for %v", id.address, silenceTimeout))
+		}
+	})
+	defer silenceTimer.Stop()
 	for {
 		var received update
-		message, err := stream.Receive(silenceTimeout)
+		message, err := stream.Receive(streamTimeout)
 		if err == nil {
 			err = json.Unmarshal(message, &received)
 		}
@@ -270,12 +280,20 @@ func (c *Collector) receiveUpdates(ctx context.Context, id sourceID, s *source) 
 			return fmt.Errorf("node %s has the address %s now", received.Name, id.address)
 		}
 		c.mutex.Lock()
+		messageTime, nodes = time.Now(), cmp.Or(received.Nodes, nodes)
+		silenceTimer.Reset(silenceTimeout)
+		for show, count := range received.Changes {
+			storeCount(counts, show, count)
+		}
 		if ctx.Err() == nil { // replaceSources has not removed s.
+			if s.err != nil {
+				received.Changes = counts
+			}
 			for show, count := range received.Changes {
 				c.setCount(id, s, show, count)
 			}
 			c.isSummaryCurrent = c.isSummaryCurrent && s.err == nil
-			s.err, s.missing, s.nodes = nil, received.Missing, cmp.Or(received.Nodes, s.nodes)
+			s.err, s.missing, s.nodes = nil, received.Missing, nodes
 			c.finishStart(&s.startDeadline)
 		}
 		c.mutex.Unlock()

@@ -23,11 +23,13 @@ const (
 	regionPath = "/v1/audience/region"
 	// collectorPath is regionPath with update.Nodes.
 	collectorPath = "/v1/audience/collector"
-	// A stream has a message in each pushInterval, and is lost after silenceTimeout. So over two streams, no count is
-	// older than 2 s.
+	// A stream has a message in each pushInterval, and its counts are missing after silenceTimeout. So over two streams,
+	// no count is older than 2 s.
 	pushInterval   = 400 * time.Millisecond
 	silenceTimeout = time.Second
-	redialDelay    = 500 * time.Millisecond
+	// streamTimeout closes a silent stream. It is longer, because a new handshake and all counts would slow a slow node further.
+	streamTimeout = 3 * time.Second
+	redialDelay   = 500 * time.Millisecond
 )
 
 // Failure names a node that is missing from a result.
