@@ -71,7 +71,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [store-leaderless-or-raft](store-leaderless-or-raft.md): the comparison with Raft
 - [consensus](consensus.md): the registry's Raft group, and voters with old disks
 - [registry](registry.md): one authority for publishers, state, cues and events, and its simulation
-- [registry-at-fleet-size](registry-at-fleet-size.md): its collapse with 850 clients, and the limits on messages and lag
+- [registry-at-fleet-size](registry-at-fleet-size.md): its collapse with 850 clients, the limits on messages and lag, and redirects after an election
 
 ## Fleet and operation
 

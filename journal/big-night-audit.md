@@ -37,15 +37,19 @@ now counts against its sender. The results hold no transaction IDs, so the 13 ca
 In all 193, the frame came from a publisher session that had begun after the cue's post. None of the 403,786 checks within one session failed, nor any of the 47 of joiners after a move in the warm-up.
 All the sessions began after 5 s. From 5 s to at least 45 s, no post got a 2xx: the registry had collapsed. In 124 cases the frame was from the session's first second, and the latest was from its seventeenth.
 
-A new origin holds its frames for up to 400 ms while it asks a voter for the cues. Then it plays, and gets them with the leader's first decision. The results do not show the origins' calls, and nothing in them suggests that the registry lost a cue.
+A new origin held its frames for up to 400 ms while it asked a voter for the cues. Then it played, and got them with the leader's first decision. The results do not show the origins' calls, and nothing in them suggests that the registry lost a cue.
 
-| Option | Why not |
+| Option | Outcome |
 |---|---|
 | Hold the frames until a voter answers | No show could start or recover without the registry. |
-| Repeat the query | It shortens the gap if only the leader is missing, but adds load to overloaded voters, and leaves the first frames without cues. |
-| Take the cues from the relays that served the old origin | A new protocol, which fails if the show had no viewer. Not tried. |
+| Wait 3 s if a voter was heard in the last 3 s | A host that starts just after the last voter's silent death waits too, and `TestPublisherStartsReconnectsAndIsWatchedEverywhereWithoutAnyVoter` allows it 400 ms. |
+| **Wait 3 s if a voter is known to be alive** | Built. The leader has sent a message since the start, or its latest ping took over 200 ms, or a follower redirects this node. |
+| **Repeat the query** | Built, after 0.5 to 16 s. Before, a voter without a leader was never asked again. |
+| **Take the cues from the previous origin's frames** | Built. We had expected a new protocol, but a waiting publisher's feed already pulls the show, and each frame with cues has all of them. It needs a live route, and video at the previous origin or at a relay on the way. |
+| Keep each show's cues at its relays after its route has ended, and ask them | Not built. It would add the host that closes its connection and moves while all voters are unreachable. |
+| Ask a restarted voter before it has caught up | Its disk may be an old copy. |
 
-So this is a [known limit](../docs/known-issues.md#limits-by-design), and the check is unchanged: the scenario fails whenever a host moves during an outage of the registry.
+The rest is a [known limit](../docs/known-issues.md#limits-by-design), and the check is unchanged. Voters that need over 3 s would still fail it.
 
 ## resume_round_trips
 

@@ -45,12 +45,57 @@ One run each, of 15 s, on four cores of a busy machine for the voters and all cl
 
 The first four changes were measured only together. In virtual time, `TestOverloadedLeaderRefusesEarlyAndKeepsItsRate` isolates the limit on lag, and `TestMessageRateIsBoundedWithManyClients` the first.
 
+## The election
+
+With `-registry-kill-leader`, the benchmark did not recover within 15 s, in three runs. Each client opened a TLS connection to every voter, and repeated an attempt after 2 s. After 1 s, each follower
+also dialed the leader for each client. Without a leader, every waiting stream timed out after 5 s and was opened again. The process with all 854 clients spent 64% of its time on dialing.
+
+| Option | Outcome |
+|---|---|
+| Spread the idle clients' first attempts over 1 s | Tried, and changed nothing. |
+| Keep an idle stream to every voter | No handshake at an election, but 4,270 connections and their heartbeats at all times. Not built. |
+| TLS resumption | It saves the signatures, but neither the key exchange nor a connection, and a new leader has issued no tickets. Not built. |
+| One node per region carries the others' streams | It would also remove the pacing. It adds a hop, and a failure that silences a region. Not built. |
+| **A follower names the leader** | Built. 1.7 to 1.8 streams per client in virtual time, spares aside. |
+
+A client adds further voters at intervals of 1 ms per session, so a small deployment still reaches all of them almost at once. The same figure lengthens its redial timeouts.
+A follower repeats its redirect every 2 s, which keeps the stream open, and has at most 32 handshakes with the leader in progress.
+
+| Run of 25 s, 5,000 posts a second, four cores | Result |
+|---|---|
+| The machine's load was 48, and an experiment with unpaced confirmations was in the code | 93% of the posts failed already before the death. The leader used 0.9 cores for a third of its usual reads. We suspect other work on the same cores, but did not record it. |
+| With an interval of 36 ms, which was then set back to 42 | p99 278 ms before the death. 17,651 posts failed, or 3.5 s of them. All from 5 s after it got 204, at 324 ms. |
+
+## Lost packets and pacing
+
+`TestPostLatencyOfALargeFleet` has 254 cue clients in ten regions, 5,000 posts a second, and the backbone of `big-night.toml`, in virtual time. Machines take no time, and the leader is in the largest region.
+Each row has the same eight networks, once.
+
+| Version | p99 in ms | Over 500 ms | Leader's writes a second |
+|---|---|---|---|
+| 32 spares that copy each message at once | 421 to 566 | 3 | 7,300 |
+| **A spare for all. Messages alternate, and each write repeats the previous message.** | 358 to 528 | 2 | 7,200 |
+| The same, and origins confirm without pacing | 352 to 526 | 3 | 7,200, but over the limit of `TestMessageRateIsBoundedWithManyClients` |
+| A spare for all, without pacing | 264 to 436 | 0 | 18,900 |
+
+So pacing costs about 90 ms at p99, and is what stands between the worst networks and the limit. We kept it: 20,000 writes a second were among the causes of the collapse. A budget of 7,000 messages
+instead of 6,000 also exceeded that test's limit.
+
+## Reads and counts
+
+A relay without frames asks for states every second. It called the voters in random order, one more every 100 ms, so it kept connections to all five, and slow voters got up to five times the calls.
+It now stays with the voter that answered last, and hedges after twice the previous duration. `TestSlowVotersGetOneCallPerQuery` has 20 calls for 20 queries of 360 ms.
+
+The counts of that fleet were computed from the code, not measured. Three collectors and three peers per region follow each node, which makes about 5,100 streams and 12,800 messages a second, or 650 at the largest collector.
+A stream was closed after 1 s of silence, so a message that was 0.6 s late cost a handshake and all counts. Round trips in the collapse were 2 s, so that was a second loop.
+The counts are now missing after 1 s as before, but the stream stays open for 3 s.
+
+A gateway's first list waits at most 850 ms for the other regions, and a list of 20,000 shows takes 44 ms more. Beside 5,000 posts a second, the leader's part took 191 ms at the median of four, and 304 ms at most.
+
 ## Unproven, and left
 
-- **The fleet was not run again.** Posts there now wait up to 42 ms on each of four paths, and most streams have no spare, so `big-night.toml` may miss its 500 ms at p99.
-- **The benchmark does not recover from the leader's death** (`-registry-kill-leader`) within 15 s, in three runs. Each client opens a TLS connection to every voter, and repeats an attempt after 2 s. The one process with all 854 clients got 0.9 cores,
-  and spent 64% of that on dialing. It also carries the voters' emulated links. Separate machines share that work, so this overstates it, but the loop is real: abandoned handshakes are repeated without a longer timeout,
-  and after 1 s each follower also dials the leader for each client. Spreading the idle clients' first attempts over 1 s changed nothing, and is not in the code. A redirect from one voter is the next step.
+- **The fleet was not run again.**
+- Posts may miss 500 ms at p99 if two large regions are far from the leader. The leader does not move to the best region.
 - A queue before the leader, in the network or at a gateway, still gives 503 at the deadline and not an early 429.
-- A relay without frames asks for states with a hedge to each voter every 100 ms, so slow voters get up to five times the calls. That was not measured.
-- Lists of all counts wait for the leader, and failed with it. The streams of counts between 850 nodes were not examined.
+- A list is one message, and the posts of its gateway wait behind it. TCP's slow start on a real backbone was not measured.
+- Nodes that start together know no session count, and still dial all voters once.

@@ -21,7 +21,7 @@ failed. With publishers in the order of their commits instead of their offers, 4
 
 | Question | Choice | Rejected, and why |
 |---|---|---|
-| Finding the leader | A client opens a stream to every voter, and only the leader speaks. A follower forwards the stream after 1 s. | Redirects need a retry loop during each election. Without forwarding, one cut link between two regions would end shows that play. |
+| Finding the leader | A follower names the leader, and forwards the stream after 1 s. The client waits at the voters that it has dialed, so an election needs no retry loop. | A stream to every voter [overloaded them](registry-at-fleet-size.md#the-election) with 850 clients. Without forwarding, one cut link between two regions would end shows that play. |
 | Lost reports | Each new stream starts with all reports. After a suspicion or an expiry, the leader closes the stream to get them. | Repeating every report with each heartbeat grows with the number of shows. |
 | A call whose stream breaks | 503, and never a repetition. The leader drops a command after its caller's deadline. | A repeated deletion or a delayed bid would undo a later one that was confirmed. |
 | Deadlines | Only `AdvanceTime` handles them, and a new leader waits 5 s before the first. | If any command did, the first one after an outage would end the shows whose publishers had returned meanwhile. |
