@@ -61,6 +61,40 @@ type observedFlow struct {
 	*record.Flow
 	// awaitingExchange is an approved request whose first SRTP packet is next.
 	awaitingExchange *exchange
+	// content is the most that the flow has carried.
+	content flowContent
+}
+
+type flowContent uint8
+
+const (
+	contentNone flowContent = iota
+	contentKeepalives
+	contentMedia
+)
+
+// recordPacket takes an SRTP packet. A chunk.Timing is neither media nor a sign that the relay has none.
+func (f *observedFlow) recordPacket(now time.Time, packet []byte) {
+	const payloadTypeMask = 0x7f
+	switch {
+	case packet[1]&payloadTypeMask == chunk.TypeTiming:
+	case len(packet) == chunk.PacketOverhead:
+		f.recordContent(now, contentKeepalives)
+	default:
+		f.recordContent(now, contentMedia)
+	}
+}
+
+func (f *observedFlow) recordContent(now time.Time, content flowContent) {
+	f.content = max(f.content, content)
+	switch current := f.awaitingExchange; {
+	case current == nil:
+	case content == contentKeepalives:
+		current.startsIdle = current.startsIdle || len(current.followUpTimes) == 0 || now.Before(current.followUpTimes[0])
+	case content == contentMedia:
+		current.countRoundTrips(now)
+		f.awaitingExchange = nil
+	}
 }
 
 // transactionPrefix is the part of a transaction ID that all copies of a request share.
@@ -102,12 +136,7 @@ func (o *observer) observePacket(now time.Time, direction link.Direction, path u
 		flow := o.getFlow(flowKey{path.Remote, binary.BigEndian.Uint32(data[8:]), false, isUplink})
 		o.latestFlow = flow.Flow
 		flow.AddSequenceNumber(o.group.getOffset(now), binary.BigEndian.Uint16(data[2:]))
-		if current := flow.awaitingExchange; current != nil && len(data) == chunk.PacketOverhead {
-			current.startsIdle = current.startsIdle || len(current.followUpTimes) == 0 || now.Before(current.followUpTimes[0])
-		} else if current != nil {
-			current.countRoundTrips(now)
-			flow.awaitingExchange = nil
-		}
+		flow.recordPacket(now, data)
 		o.joinMeter.recordMedia(now, data)
 		if o.lostPackets != nil && deliveryTime.IsZero() && !path.TCP {
 			o.lostPackets[flow.Flow] = udpio.Datagram{Path: path, Data: append(o.lostPackets[flow.Flow].Data[:0], data...)}
@@ -201,7 +230,8 @@ func (o *observer) observeRequest(now time.Time, datagram udpio.Datagram, reques
 	kind, isAttempt := attemptKinds[request.Kind]
 	if !isAttempt {
 		current := o.findExchangeWithoutMedia(datagram.Path.Remote)
-		if current != nil && request.Kind == control.KindCheck && !deliveryTime.IsZero() && !current.replyTime.IsZero() && !now.Before(current.replyTime) {
+		isFollowUp := current != nil && request.Kind == control.KindCheck && request.Connection == current.connection
+		if isFollowUp && !deliveryTime.IsZero() && !current.replyTime.IsZero() && !now.Before(current.replyTime) {
 			current.replyTime, current.followUpTimes = time.Time{}, append(current.followUpTimes, deliveryTime)
 		}
 		return
@@ -255,6 +285,9 @@ func (o *observer) observeResponse(now time.Time, path udpio.Path, response *con
 	current.connection = response.Connection
 	if flow := o.findFlow(flowKey{remote: path.Remote, ssrc: uint32(response.Connection)}); flow != nil {
 		flow.awaitingExchange = current
+		if current.kind == record.AttemptResume { // The connection is new, so its packets have overtaken the approval.
+			flow.recordContent(now, flow.content)
+		}
 	}
 	if current.kind != record.AttemptJoin {
 		o.log.Approvals = append(o.log.Approvals, record.Approval{

@@ -2,7 +2,6 @@ package audience
 
 import (
 	"encoding/binary"
-	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -10,9 +9,9 @@ import (
 	"github.com/liverelay/liverelay/internal/crypto/srtp"
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
+	"github.com/liverelay/liverelay/internal/native/chunk"
 	"github.com/liverelay/liverelay/internal/native/control"
 	sdk "github.com/liverelay/liverelay/internal/native/viewer"
-	"github.com/liverelay/liverelay/internal/support/testtool"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
@@ -46,7 +45,7 @@ func observePath(path udpio.Path, packets ...capturedPacket) *observer {
 }
 
 func encodeRequest(kind control.Kind) []byte {
-	return (&control.Request{Kind: kind, Transaction: control.TransactionID{byte(kind)}, Epoch: 3}).Encode(control.Key{}, 0)
+	return (&control.Request{Kind: kind, Transaction: control.TransactionID{byte(kind)}, Epoch: 3, Connection: testConnection}).Encode(control.Key{}, 0)
 }
 
 func encodeApproval(kind control.Kind) []byte {
@@ -101,15 +100,9 @@ func TestResumeWithImmediateMediaCountsOneRoundTrip(t *testing.T) {
 			{21, up, check, false}, {44, down, encodeSRTP(2), false},
 		},
 	} {
-		var violation error
-		switch count := observePackets(packets...).exchanges[0].roundTripCount; count {
-		case 1:
-		case 2:
-			violation = fmt.Errorf("roundTripCount = %d, expected 1", count)
-		default:
-			t.Fatalf("%s: roundTripCount = %d, expected 1", name, count)
+		if count := observePackets(packets...).exchanges[0].roundTripCount; count != 1 {
+			t.Errorf("%s: roundTripCount = %d, expected 1", name, count)
 		}
-		testtool.ExpectFailure(t, name, violation)
 	}
 }
 
@@ -121,6 +114,19 @@ func TestKeepaliveIsNotMedia(t *testing.T) {
 	}
 	if resume := observePackets(packets...).exchanges[0]; resume.roundTripCount != 2 || !resume.startsIdle {
 		t.Errorf("exchange = %+v, expected 2 round trips after an idle start", resume)
+	}
+}
+
+func TestTimingDoesNotHideASecondRoundTrip(t *testing.T) {
+	const up, down = link.Uplink, link.Downlink
+	timing := append(encodeSRTP(1), make([]byte, 16+chunk.TimingSize)...)
+	timing[1] = chunk.TypeTiming
+	packets := []capturedPacket{
+		{0, up, encodeRequest(control.KindResume), false}, {11, down, encodeApproval(control.KindResume), false},
+		{11, down, timing, false}, {21, up, encodeRequest(control.KindCheck), false}, {32, down, encodeSRTP(2), false},
+	}
+	if resume := observePackets(packets...).exchanges[0]; resume.roundTripCount != 2 || resume.startsIdle {
+		t.Errorf("exchange = %+v, expected 2 round trips without an idle start", resume)
 	}
 }
 
