@@ -13,7 +13,7 @@ declare -A variants=(
   [no-speculation]="$viewer/move_timing.go s/targetCount, max(min/0*targetCount, max(min/"
   [no-condition]="$viewer/move_timing.go s/SilentRelay: r.relay.id/SilentRelay: 0/"
   [one-target]="$viewer/move_timing.go s/targetCount = min(2/targetCount = min(1, 2/"
-  [never-decline]="$viewer/resume.go s/if t.isSpeculative .*/if false {/"
+  [never-decline]="$viewer/resume.go s/if t.state.isSpeculative() .*/if false {/"
   [one-copy]="$viewer/restart.go s/copyCount = paddedCopyCount/copyCount = 1/"
   [eight-copies]="$viewer/restart.go s/copyCount = paddedCopyCount/copyCount = 8/"
 )

@@ -197,7 +197,7 @@ func (e *Engine) handleControl(now time.Time, path udpio.Path, datagram []byte) 
 	}
 	switch t.request.Kind {
 	case control.KindJoin:
-		if t.isSuperseded {
+		if t.state == transactionSuperseded {
 			t.holdFlight(response)
 		} else {
 			e.join.handleResponse(now, t, response)

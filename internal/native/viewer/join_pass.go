@@ -69,7 +69,7 @@ func (j *join) attachPass(t *transaction) {
 // handleDeclinedHedge leaves the earlier attempt another hedge delay, because its relay is probably just as busy as the one
 // that has refused t. The next attempt goes to the latter, which is alive. See journal/stolen-time.md.
 func (j *join) handleDeclinedHedge(now time.Time, t *transaction, refusal *control.Response) {
-	if t.isAnswered {
+	if t.state.isAnswered() {
 		return
 	}
 	j.engine.transactions.recordAnswer(now, t, refusal)

@@ -120,7 +120,7 @@ func (h *regionHedge) holdsAnswer(now time.Time, t *transaction, response *contr
 	case response.Status == control.StatusChallenge:
 		return false
 	case response.Status != control.StatusOK:
-		if !t.isAnswered {
+		if !t.state.isAnswered() {
 			j.handleRefusal(now, t, response)
 		}
 		return true

@@ -23,7 +23,7 @@ func (j *join) handleResponse(now time.Time, t *transaction, response *control.R
 		j.handleFlight(now, t, response)
 	case j.pending != nil: // An attempt in another region has overtaken this one.
 	case response.Status == control.StatusChallenge:
-		if t.request.Challenge != response.Challenge && !t.isAnswered {
+		if t.request.Challenge != response.Challenge && !t.state.isAnswered() {
 			j.recordAnswer(now, t)
 			t.request.Challenge = response.Challenge
 			t.copyCount = 2
@@ -118,7 +118,7 @@ func (j *join) handleAdmissionStatus(now time.Time, t *transaction, response *co
 
 // handleRefusal handles an error response to a join or to the check that carries its token.
 func (j *join) handleRefusal(now time.Time, t *transaction, response *control.Response) {
-	if t.isAnswered {
+	if t.state.isAnswered() {
 		return
 	}
 	e := j.engine

@@ -17,7 +17,7 @@ const (
 )
 
 func (t *transaction) isAwaitedJoin() bool {
-	return t.request.Kind == control.KindJoin && !t.isAnswered && !t.isSuperseded
+	return t.request.Kind == control.KindJoin && t.state == transactionAwaited
 }
 
 // abandonRequests ends the attempts after a server flight from region. Those of the preferred region continue if region
@@ -29,10 +29,11 @@ func (j *join) abandonRequests(now time.Time, region int) {
 	}
 	for _, t := range table.pending {
 		if isAbandoned(t) && t.request.Pass != nil && t.isAwaitedJoin() {
-			t.isSuperseded, t.sendTime, t.expiry = true, time.Time{}, now.Add(supersededTimeout)
+			t.handleEvent(transactionLostRace)
+			t.sendTime, t.expiry = time.Time{}, now.Add(supersededTimeout)
 		}
 	}
-	table.remove(now, func(t *transaction) bool { return isAbandoned(t) && !t.isSuperseded })
+	table.remove(now, func(t *transaction) bool { return isAbandoned(t) && t.state != transactionSuperseded })
 }
 
 // holdFlight keeps the first server flight of a superseded attempt for pollSuperseded.
@@ -57,7 +58,8 @@ func (e *Engine) pollSuperseded(now time.Time) {
 		}
 	case uint64(len(t.earlyPackets)) >= e.playout.Statistics().PacketCount+minEarlyPacketLead:
 		flight := t.flight
-		t.isSuperseded, t.flight = false, nil
+		t.flight = nil
+		t.handleEvent(transactionPromoted)
 		e.join.handleFlight(now, t, flight)
 	}
 }

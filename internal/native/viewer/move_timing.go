@@ -69,7 +69,7 @@ func (r *recovery) startSpeculativeResumes(now time.Time, targetCount int, hold 
 			return
 		}
 		t := e.resumer.makeResume(relay)
-		t.isSpeculative, t.subject.IsConditional, t.expiry = true, true, now.Add(maxAnswerDelay)
+		t.state, t.subject.IsConditional, t.expiry = transactionSpeculative, true, now.Add(maxAnswerDelay)
 		t.request.Condition = control.ResumeCondition{SilentRelay: r.relay.id, Hold: hold, NewestVideoTime: e.playout.NewestVideoTime()}
 		if len(e.proofs.list) > 0 {
 			t.copyCount = provenCopyCount
@@ -95,8 +95,8 @@ func (r *recovery) hedgeLateResume(now time.Time, relay target) {
 	t, rtt := e.transactions.find(isAwaitedResume), e.network.rtt()
 	delay := t.request.Condition.Hold + rtt + lateResumeDelay + lateAnswerFactor*max(r.probeDelay-rtt, 0)
 	isLate := now.Sub(transport.PickLater(t.subject.StartTime, r.linkTime)) >= delay
-	if isLate && !t.isHedged && e.estimateRelayDelay(r.startTime) == 0 && e.session.shareTicket(t.request.Epoch) {
+	if isLate && t.ticketUse != ticketHedged && e.estimateRelayDelay(r.startTime) == 0 && e.session.shareTicket(t.request.Epoch) {
 		hedge := e.transactions.start(now, e.resumer.makeResume(relay))
-		t.isHedged, hedge.isHedged = true, true
+		t.ticketUse, hedge.ticketUse = ticketHedged, ticketHedged
 	}
 }

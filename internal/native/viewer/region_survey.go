@@ -113,7 +113,7 @@ func (s *regionSurvey) probeRelay(now time.Time, relay target) {
 // handleAnswer receives the answers to all probes.
 func (s *regionSurvey) handleAnswer(now time.Time, t *transaction, response *control.Response) {
 	e := s.engine
-	if t.isAnswered || !e.network.carriesPath(t.subject.Path) {
+	if t.state.isAnswered() || !e.network.carriesPath(t.subject.Path) {
 		return
 	}
 	relay := target{address: t.subject.Path.Remote, region: t.region, id: response.Relay}
@@ -123,5 +123,7 @@ func (s *regionSurvey) handleAnswer(now time.Time, t *transaction, response *con
 	if e.join != nil {
 		e.join.regions.handleProbeAnswer(now, relay, response.Status)
 	}
-	t.isAnswered = t.isSurvey
+	if t.isSurvey {
+		t.handleEvent(transactionGotAnswer)
+	}
 }

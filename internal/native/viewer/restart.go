@@ -47,13 +47,13 @@ func (r *recovery) handleRestartResponse(now time.Time, t *transaction, response
 	e := r.engine
 	c := e.current
 	if response.Status != control.StatusOK {
-		if !t.isAnswered {
+		if !t.state.isAnswered() {
 			e.transactions.recordAnswer(now, t, response)
 		}
 		c.handleStatus(now, response)
 		return
 	}
-	t.isAnswered = true
+	t.handleEvent(transactionGotAnswer)
 	e.transactions.removeKind(now, control.KindRestart)
 	c.confirmRestart(now, t, response.Challenge)
 	if c.emptyRestartCount > maxEmptyRestarts && r.state.relay == relayServing {

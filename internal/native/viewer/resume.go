@@ -24,9 +24,9 @@ const (
 
 func isResume(t *transaction) bool { return t.request.Kind == control.KindResume }
 
-func isPendingResume(t *transaction) bool { return isResume(t) && !t.isAnswered && !t.isSpeculative }
+func isPendingResume(t *transaction) bool { return isResume(t) && t.state == transactionAwaited }
 
-func isSpeculativeResume(t *transaction) bool { return t.isSpeculative && !t.isAnswered }
+func isSpeculativeResume(t *transaction) bool { return t.state == transactionSpeculative }
 
 // isAwaitedResume leaves out the pending resumes of an earlier recovery, which limitLifetimes has given an expiry.
 func isAwaitedResume(t *transaction) bool { return isPendingResume(t) && t.expiry.IsZero() }
@@ -41,7 +41,7 @@ func (r *resumer) isActive() bool { return r.engine.transactions.find(isResume) 
 // listOffers returns the unanswered resumes with the ticket of epoch.
 func (r *resumer) listOffers(epoch ids.Epoch) (offers []*transaction) {
 	for _, t := range r.engine.transactions.pending {
-		if isResume(t) && !t.isAnswered && t.request.Epoch == epoch {
+		if isResume(t) && !t.state.isAnswered() && t.request.Epoch == epoch {
 			offers = append(offers, t)
 		}
 	}
@@ -55,7 +55,10 @@ func (r *resumer) start(now time.Time, relay target) {
 
 func (r *resumer) makeResume(relay target) *transaction {
 	e := r.engine
-	isTicketShared := e.session.isTicketShared
+	use := ticketExclusive
+	if e.session.isTicketShared {
+		use = ticketShared
+	}
 	ticket, _ := e.TakeTicket()
 	key, psk := control.DeriveResumeKeys(ticket.Secret, e.session.tokenHash, ticket.Epoch, relay.id)
 	handshake := dtls13.NewClient(psk[:])
@@ -66,10 +69,10 @@ func (r *resumer) makeResume(relay target) *transaction {
 			Target: relay.id, RTT: e.network.measuredRTT, AddressProofs: e.proofs.list,
 		},
 		key: key, subject: Event{Path: path, Session: ticket.Session, Epoch: ticket.Epoch}, region: relay.region,
-		handshake: handshake, isTicketShared: isTicketShared,
+		handshake: handshake, ticketUse: use,
 	}
 	for _, other := range r.listOffers(ticket.Epoch) {
-		other.isTicketShared = true
+		other.ticketUse = max(other.ticketUse, ticketShared)
 	}
 	t.copyCount = min(max(int(e.network.rtt()/rttPerResumeCopy), paddedCopyCount), maxResumeCopyCount)
 	if e.current != nil {
@@ -82,7 +85,8 @@ func (r *resumer) makeResume(relay target) *transaction {
 
 // awaitAnswer repeats the resume t until its relay answers, and leaves the ticket to it.
 func (r *resumer) awaitAnswer(now time.Time, t *transaction) {
-	t.isSpeculative, t.expiry = false, time.Time{}
+	t.handleEvent(transactionPromoted)
+	t.expiry = time.Time{}
 	// After an outage t is overdue, although this is its first repetition.
 	if now.Sub(t.subject.StartTime) > resumeAnswerDelay-resumeMargin {
 		t.extendedDeadline = now.Add(max(linkReturnDelay, r.engine.network.rtt()+resumeMargin))
@@ -128,7 +132,7 @@ func (r *resumer) handleResponse(now time.Time, t *transaction, response *contro
 		r.finish(now, t, response)
 		return
 	}
-	if t.isAnswered {
+	if t.state.isAnswered() {
 		return
 	}
 	e := r.engine
@@ -138,7 +142,7 @@ func (r *resumer) handleResponse(now time.Time, t *transaction, response *contro
 	if response.Status == control.StatusSpent || response.Status == control.StatusNoQuorum {
 		e.session.retireTicket(t.request.Epoch)
 		for _, offer := range r.listOffers(t.request.Epoch) {
-			offer.isHedged = true
+			offer.ticketUse = ticketHedged
 		}
 	}
 	switch {
@@ -146,12 +150,12 @@ func (r *resumer) handleResponse(now time.Time, t *transaction, response *contro
 		e.stop(StatusError{response.Status})
 	case response.Status == control.StatusPathChanged: // The relay has declined a conditional resume.
 	case e.recovery == nil || e.join != nil && e.join.state == joinRequesting:
-	case response.Status == control.StatusRetryAfter && t.isSpeculative: // The probes beside it get the same answer.
+	case response.Status == control.StatusRetryAfter && t.state.isSpeculative(): // The probes beside it get the same answer.
 	case response.Status == control.StatusRetryAfter || response.Status == control.StatusRedirect:
 		e.session.recordRefusedTicket(t.request.Epoch)
 		e.directory.learnAlternates(response.Alternates)
 		e.recovery.handleRefusedResume(now, t.subject.Path.Remote, response)
-	case response.Status == control.StatusSpent && t.isTicketShared:
+	case response.Status == control.StatusSpent && t.ticketUse != ticketExclusive:
 		r.handleLostOffer(now, t)
 	case e.join != nil:
 		e.recovery.postponeMove(now)
@@ -165,7 +169,7 @@ func (r *resumer) handleLostOffer(now time.Time, t *transaction) {
 	e := r.engine
 	offers := r.listOffers(t.request.Epoch)
 	for _, offer := range offers {
-		if offer.isSpeculative {
+		if offer.state.isSpeculative() {
 			r.awaitAnswer(now, offer)
 		}
 	}
@@ -182,7 +186,7 @@ func (r *resumer) finish(now time.Time, t *transaction, response *control.Respon
 		return
 	}
 	e.session.retireTicket(t.request.Epoch)
-	if t.isSpeculative && (e.recovery == nil || e.recovery.isRelayHeard(now)) {
+	if t.state.isSpeculative() && (e.recovery == nil || e.recovery.isRelayHeard(now)) {
 		// The silent relay has returned. The new one would send again what has just arrived.
 		e.transactions.remove(now, func(other *transaction) bool { return other == t })
 		c.leave(now)

@@ -27,6 +27,7 @@ const (
 
 // transaction is one request together with its retransmissions.
 type transaction struct {
+	state   transactionState
 	request control.Request
 	key     control.Key
 	// subject holds the fields that the transaction's events share, including its path.
@@ -34,6 +35,8 @@ type transaction struct {
 	region     int
 	handshake  *dtls13.Client // Join and resume.
 	connection *connection    // Check and restart.
+	// isSurvey marks a probe of the regionSurvey.
+	isSurvey bool
 	// earlyPackets have arrived before the server flight.
 	earlyPackets []udpio.Datagram
 
@@ -43,18 +46,11 @@ type transaction struct {
 	// sendTime is the next transmission, and zero while the transaction only waits for an answer.
 	sendTime time.Time
 	// expiry is zero for a transaction that lasts until it is answered or removed.
-	expiry     time.Time
-	isAnswered bool
-	// isSuperseded marks a join with the pass whose server flight was not the first. It outlasts its join. flight is that
-	// flight once it has arrived.
-	isSuperseded bool
-	flight       *control.Response
-	// isSpeculative marks a resume that is transmitted only once.
-	isSpeculative bool
-	// isSurvey marks a probe of the regionSurvey.
-	isSurvey bool
-	// isTicketShared marks a resume whose ticket another resume has offered too, and isHedged one that gets no further hedge.
-	isTicketShared, isHedged bool
+	expiry time.Time
+	// flight is the server flight of a join in transactionSuperseded, once it has arrived.
+	flight *control.Response
+	// ticketUse belongs to a resume.
+	ticketUse ticketUse
 	// extendedDeadline is zero unless the link has returned while a resume was pending.
 	extendedDeadline time.Time
 }
@@ -117,7 +113,7 @@ func (table *transactionTable) remove(now time.Time, matches func(*transaction) 
 		if !matches(t) {
 			return false
 		}
-		if !t.isAnswered && t.isAttempt() {
+		if !t.state.isAnswered() && t.isAttempt() {
 			table.events.emit(now, EventAbandoned, t.subject)
 		}
 		return true
@@ -130,7 +126,7 @@ func (table *transactionTable) removeKind(now time.Time, kind control.Kind) {
 
 // recordAnswer stops the retransmissions of t, whose first answer is response.
 func (table *transactionTable) recordAnswer(now time.Time, t *transaction, response *control.Response) {
-	t.isAnswered = true
+	t.handleEvent(transactionGotAnswer)
 	t.sendTime = time.Time{}
 	event := t.subject
 	event.Status = response.Status
@@ -190,7 +186,7 @@ func (table *transactionTable) transmit(now time.Time, output udpio.Output, t *t
 	t.paddingCount = 0
 	t.sendTime = now.Add(table.network.stretchInterval(now, t.interval))
 	t.interval = max(t.interval, min(t.interval*3/2, retransmitInterval))
-	if t.request.Kind == control.KindProbe || t.request.Kind == control.KindRestart || t.isSpeculative {
+	if t.request.Kind == control.KindProbe || t.request.Kind == control.KindRestart || t.state.isSpeculative() {
 		t.sendTime = time.Time{} // The recovery decides when to repeat these.
 	}
 }
