@@ -70,6 +70,8 @@ So the video's bytes fall by 7 to 13%, at −0.09 to +0.54 dB. Short clips excee
 A source below about 2.2 Mbit/s sets the limit itself, at 80% of its bitrate. Its viewers get a better picture instead of fewer bytes.
 In High, the start rendition would have 1 to 7% fewer bytes and up to 0.7 dB more. It stays Baseline, so that every viewer has a picture.
 
+Three alternating runs of `BenchmarkShow` at 720p took 0.88 to 0.98 cores before and 0.91 to 0.98 after. The delay at p50 was 177 to 178 ms in all six.
+
 ## Who decodes High
 
 | Viewer | Offers | Decodes High | Evidence |
