@@ -57,8 +57,9 @@ type Client struct {
 	// pingTime is that of the latest ping, and silenceTime is since when a pong has been due, or zero.
 	pingTime, silenceTime time.Time
 	isPingUnanswered      bool
-	// pingDuration is that of the stream's latest answered ping, or maxPingTimeout before the first.
-	pingDuration time.Duration
+	// pingDuration is that of the stream's latest answered ping, and minPingDuration that of its fastest. Both are
+	// maxPingTimeout before the first.
+	pingDuration, minPingDuration time.Duration
 	// sessionCount and leaderTime are those of the leader's latest message.
 	sessionCount             int
 	leaderTime, redirectTime time.Time
@@ -122,7 +123,7 @@ func (c *Client) runStream(ctx context.Context, voter *voterStream) error {
 	c.mutex.Lock()
 	c.isConnected, c.reports.mustOpenSession = true, c.session != 0
 	c.output.Delivered = append(c.output.Delivered, c.events.recentSerials...)
-	c.events.isNearLeader, c.pingDuration = isNearLeader, maxPingTimeout
+	c.events.isNearLeader, c.pingDuration, c.minPingDuration = isNearLeader, maxPingTimeout, maxPingTimeout
 	c.queuePing(time.Now())
 	c.mutex.Unlock()
 	tasks.Go(func() {
@@ -201,7 +202,7 @@ func (c *Client) takeOutput() clientMessage {
 	c.queueReports()
 	message, queued := c.output, c.output.Requests
 	message.Session, message.EventWindow, message.Requests = c.session, c.events.window, nil
-	message.IsNearLeader = c.events.isNearLeader
+	message.IsNearLeader, message.RoundTripTime = c.events.isNearLeader, c.minPingDuration
 	c.output = clientMessage{}
 	for _, request := range queued {
 		switch pending := c.calls[request.ID]; {
@@ -224,6 +225,7 @@ func (c *Client) handleMessage(message *leaderMessage) {
 	if message.IsPong {
 		c.clock.addSample(c.pingTime, time.Now(), time.UnixMicro(message.Time))
 		c.isPingUnanswered, c.silenceTime, c.pingDuration = false, time.Time{}, time.Since(c.pingTime)
+		c.minPingDuration = min(c.minPingDuration, c.pingDuration)
 	}
 	c.sessionCount, c.leaderTime = message.SessionCount, time.UnixMicro(message.Time)
 	c.sendInterval.Store(int64(message.SendInterval))

@@ -24,11 +24,6 @@ const (
 	minPause = time.Second
 	// maxApplyLag is the lag beyond which the backend's commands get 429. The accepted ones then still meet their deadlines.
 	maxApplyLag = 250 * time.Millisecond
-	// With over maxUnpacedCount cue clients, all clients share maxMessageRate messages a second in each direction, because
-	// each message is a packet. See journal/registry-at-fleet-size.md.
-	maxUnpacedCount = 32
-	maxMessageRate  = 6000
-	maxSendInterval = 50 * time.Millisecond
 )
 
 // leadership is what the leader knows beyond the log: heartbeats, streams and lent events. Service.mutex guards it.
@@ -41,8 +36,8 @@ type leadership struct {
 	// cueIndex counts the confirmations.
 	cueIndex uint64
 	lender   lender
-	// cueClientCount counts the clients with a spareKey.
-	cueClientCount int
+	// pacer has the clients with a spareKey.
+	pacer pacer
 	// spareOffers maps each servedClient.spareKey to its *redundantStream.
 	spareOffers sync.Map
 }
@@ -66,8 +61,9 @@ type confirmation struct {
 
 // servedClient is one stream.
 type servedClient struct {
-	stream    *redundantStream
-	isRemoved bool
+	stream        *redundantStream
+	isRemoved     bool
+	roundTripTime time.Duration
 	// spareKey is empty until the stream has carried a post or its confirmation.
 	spareKey string
 	session  state.SessionID
@@ -213,9 +209,7 @@ func (l *leadership) takeOutput(client *servedClient) leaderMessage {
 	client.output = leaderMessage{}
 	message.Time, message.PendingEventCount = now.UnixMicro(), l.state.GetStatistics().PendingEventCount
 	message.SessionCount = len(l.state.Sessions)
-	if l.cueClientCount > maxUnpacedCount {
-		message.SendInterval = min(time.Duration(l.cueClientCount)*time.Second/maxMessageRate, maxSendInterval)
-	}
+	message.SendInterval = l.pacer.computeInterval(computeWeight(client.roundTripTime))
 	for show := range client.changedShows {
 		message.Decisions = append(message.Decisions, l.state.MakeDecision(show, client.session))
 	}
@@ -235,6 +229,10 @@ func (l *leadership) recordMessage(client *servedClient, message *clientMessage)
 		client.output.IsPong = true
 		client.wake.raise()
 	}
+	if client.spareKey != "" {
+		l.pacer.totalWeight += computeWeight(message.RoundTripTime) - computeWeight(client.roundTripTime)
+	}
+	client.roundTripTime = message.RoundTripTime
 	if client.session == 0 && message.Session != 0 {
 		l.attachClient(client, message.Session)
 	}
@@ -272,7 +270,7 @@ func (l *leadership) removeClient(client *servedClient) {
 		link.client = nil
 	}
 	if client.isRemoved = true; client.spareKey != "" {
-		l.cueClientCount--
+		l.pacer.removeClient(computeWeight(client.roundTripTime))
 		l.spareOffers.Delete(client.spareKey)
 	}
 	l.removeBorrower(time.Now(), client)
@@ -283,7 +281,7 @@ func (l *leadership) addCueClient(client *servedClient) {
 	if client == nil || client.spareKey != "" || client.isRemoved {
 		return
 	}
-	l.cueClientCount++
+	l.pacer.addClient(computeWeight(client.roundTripTime))
 	key := rand.Text()
 	client.spareKey, client.output.SpareKey = key, key
 	l.spareOffers.Store(key, client.stream)

@@ -44,6 +44,8 @@ type clientMessage struct {
 	Failed      []state.Serial `cbor:"7,keyasint,omitempty"`
 	// IsNearLeader means that the stream's voter is in the client's region.
 	IsNearLeader bool `cbor:"8,keyasint,omitzero"`
+	// RoundTripTime is the duration of the stream's fastest ping, or maxPingTimeout before the first.
+	RoundTripTime time.Duration `cbor:"9,keyasint,omitzero"`
 }
 
 // request has a Command, or else reads Show, or else lists up to Limit shows after Show.
