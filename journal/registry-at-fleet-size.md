@@ -74,11 +74,13 @@ Each row has the same eight networks, once.
 | Version | p99 in ms | Over 500 ms | Leader's writes a second |
 |---|---|---|---|
 | 32 spares that copy each message at once | 421 to 566 | 3 | 7,300 |
-| **A spare for all. Messages alternate, and each write repeats the previous message.** | 358 to 528 | 2 | 7,200 |
+| A spare for all. Messages alternate, and each write repeats the previous message. | 358 to 528 | 2 | 7,200 |
 | The same, and origins confirm without pacing | 352 to 526 | 3 | 7,200, but over the limit of `TestMessageRateIsBoundedWithManyClients` |
+| **Alternating messages, and a client's share of them is proportional to its round trip plus 50 ms** | 334 to 488 | 0 | 7,100 |
 | A spare for all, without pacing | 264 to 436 | 0 | 18,900 |
 
-So pacing costs about 90 ms at p99, and is what stands between the worst networks and the limit. We kept it: 20,000 writes a second were among the causes of the collapse. A budget of 7,000 messages
+The weights raise the median by up to 40 ms. Eight further networks took 359 to 464 ms with them.
+Pacing still costs about 50 ms at p99. We kept it: 20,000 writes a second were among the causes of the collapse. A budget of 7,000 messages
 instead of 6,000 also exceeded that test's limit.
 
 ## Reads and counts
@@ -95,7 +97,7 @@ A gateway's first list waits at most 850 ms for the other regions, and a list of
 ## Unproven, and left
 
 - **The fleet was not run again.**
-- Posts may miss 500 ms at p99 if two large regions are far from the leader. The leader does not move to the best region.
+- Real machines add their own delay, so posts may miss 500 ms at p99 if large regions are far from the leader. The leader does not move to the best region.
 - A queue before the leader, in the network or at a gateway, still gives 503 at the deadline and not an early 429.
 - A list is one message, and the posts of its gateway wait behind it. TCP's slow start on a real backbone was not measured.
 - Nodes that start together know no session count, and still dial all voters once.
