@@ -50,12 +50,30 @@ func TestLagRestoresAllProcessorsBeforeTheNextSample(t *testing.T) {
 		time.Sleep(time.Minute + sampleInterval/2)
 		synctest.Wait()
 		idleCount := runtime.GOMAXPROCS(0)
-		ReportLag()
+		ReportLag(2 * maxPreemptionLag)
 		synctest.Wait()
 		if count := runtime.GOMAXPROCS(0); idleCount != 1 || count != maxCount {
 			t.Errorf("GOMAXPROCS went from %d to %d, expected 1 to %d", idleCount, count, maxCount)
 		}
 	})
+}
+
+func TestShortPreemptionIsNoLagFromWork(t *testing.T) {
+	const millisecond = time.Millisecond
+	sample := loadSample{time: time.Now(), cpuTime: time.Minute, meanUsedCores: 0.2}
+	for _, test := range []struct {
+		name          string
+		lag, usedTime time.Duration
+		expected      bool
+	}{
+		{"preemption", 40 * millisecond, 12 * millisecond, false},
+		{"burst of work", 21 * millisecond, 27 * millisecond, true},
+		{"lasting starvation", 150 * millisecond, 10 * millisecond, true},
+	} {
+		if actual := sample.isLagFromWork(test.lag, sample.time.Add(50*millisecond), sample.cpuTime+test.usedTime); actual != test.expected {
+			t.Errorf("%s: isLagFromWork = %t, expected %t", test.name, actual, test.expected)
+		}
+	}
 }
 
 func TestOnlyAFullyUsedIntervalIsASaturation(t *testing.T) {
