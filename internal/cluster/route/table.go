@@ -26,6 +26,8 @@ type originState struct {
 	*Origin
 	sequence  uint64
 	aliveTime time.Time
+	// openRouteCount counts the origin's routes in the table that have not ended.
+	openRouteCount int
 }
 
 // NewTable returns the empty table of the node self.
@@ -78,14 +80,14 @@ func (t *Table) ListLive(now time.Time) (live []Entry) {
 	return live
 }
 
-// CountLiveShows returns the number of live routes of each origin that has one.
+// CountLiveShows returns the number of live routes of each origin that has one. Its cost does not grow with the routes.
 func (t *Table) CountLiveShows(now time.Time) map[*Origin]int {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	counts := map[*Origin]int{}
-	for _, stored := range t.entries {
-		if entry := t.addAliveTime(stored); entry.IsLive(now) {
-			counts[entry.Origin]++
+	for _, origin := range t.origins {
+		if origin.openRouteCount > 0 && now.Sub(origin.aliveTime) < Lifetime {
+			counts[origin.Origin] = origin.openRouteCount
 		}
 	}
 	return counts
@@ -134,8 +136,15 @@ func (t *Table) advanceOrigin(origin *originState, sequence uint64, aliveTime ti
 
 // mergeEntry requires mutex, and reports whether entry is new.
 func (t *Table) mergeEntry(entry Entry) bool {
-	if present := t.entries[entry.Show]; present != nil && !entry.Supersedes(&present.Route) {
+	present := t.entries[entry.Show]
+	if present != nil && !entry.Supersedes(&present.Route) {
 		return false
+	}
+	if present != nil && !present.HasEnded {
+		t.origins[present.Origin.ID].openRouteCount--
+	}
+	if !entry.HasEnded {
+		t.origins[entry.Origin.ID].openRouteCount++
 	}
 	t.entries[entry.Show] = &entry
 	for peer := range t.peers {
