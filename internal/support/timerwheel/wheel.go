@@ -40,20 +40,16 @@ type Wheel[T any] struct {
 	start time.Time
 	// tick is the latest tick whose timers have moved to expired.
 	tick    int64
-	slots   [slotCount]Timer[T]
 	expired Timer[T]
-	// occupied has a bit for each slot that may hold a timer.
+	// occupied has a bit for each slot that may hold a timer. The others are zero, so a collection follows no pointer.
 	occupied [slotCount / 64]uint64
+	slots    [slotCount]Timer[T]
 }
 
 // New returns an empty wheel.
 func New[T any](now time.Time) *Wheel[T] {
 	wheel := &Wheel[T]{start: now}
 	wheel.expired.previous, wheel.expired.next = &wheel.expired, &wheel.expired
-	for index := range wheel.slots {
-		slot := &wheel.slots[index]
-		slot.previous, slot.next = slot, slot
-	}
 	return wheel
 }
 
@@ -69,8 +65,12 @@ func (w *Wheel[T]) Schedule(timer *Timer[T], deadline time.Time) {
 		return
 	}
 	index := timer.tick % slotCount
-	timer.appendTo(&w.slots[index])
-	w.occupied[index/64] |= 1 << (index % 64)
+	slot := &w.slots[index]
+	if !w.isOccupied(timer.tick) {
+		w.occupied[index/64] |= 1 << (index % 64)
+		slot.previous, slot.next = slot, slot
+	}
+	timer.appendTo(slot)
 }
 
 // Expire makes the timer due at once. A timer that is already due keeps its order.
@@ -117,7 +117,10 @@ func (w *Wheel[T]) LongestWait() (time.Duration, bool) {
 // Advance queues the timers that are due at now.
 func (w *Wheel[T]) Advance(now time.Time) {
 	for target := int64(now.Sub(w.start) / Resolution); w.tick < target; {
-		w.tick++
+		// Most slots are empty, and reading one misses the CPU's caches.
+		if w.tick = min(w.findOccupiedTick(w.tick+1, target), target); !w.isOccupied(w.tick) {
+			return
+		}
 		slot := &w.slots[w.tick%slotCount]
 		for timer := slot.next; timer != slot; {
 			next := timer.next
@@ -127,7 +130,30 @@ func (w *Wheel[T]) Advance(now time.Time) {
 			}
 			timer = next
 		}
+		if slot.next == slot {
+			w.clearOccupied(w.tick)
+		}
 	}
+}
+
+func (w *Wheel[T]) isOccupied(tick int64) bool {
+	return w.occupied[tick%slotCount/64]&(1<<(tick%64)) != 0
+}
+
+func (w *Wheel[T]) clearOccupied(tick int64) {
+	w.occupied[tick%slotCount/64] &^= 1 << (tick % 64)
+	w.slots[tick%slotCount] = Timer[T]{}
+}
+
+// findOccupiedTick returns the first tick from first to last whose slot may hold a timer, or else a tick beyond last.
+func (w *Wheel[T]) findOccupiedTick(first, last int64) int64 {
+	tick := first
+	for ; tick <= last; tick += 64 - tick%64 {
+		if word := w.occupied[tick%slotCount/64] >> (tick % 64); word != 0 {
+			return tick + int64(bits.TrailingZeros64(word))
+		}
+	}
+	return tick
 }
 
 // GetNextDeadline returns when to call PopExpired next, or the zero time if the wheel is empty. The
@@ -136,16 +162,12 @@ func (w *Wheel[T]) GetNextDeadline() time.Time {
 	if timer := w.expired.next; timer != &w.expired {
 		return w.start.Add(time.Duration(timer.tick) * Resolution)
 	}
-	for tick := w.tick + 1; tick <= w.tick+slotCount; {
-		index := tick % slotCount
-		word := w.occupied[index/64] >> (index % 64)
-		if word&1 == 0 {
-			tick += min(int64(bits.TrailingZeros64(word)), 64-index%64)
-		} else if slot := &w.slots[index]; slot.next != slot {
+	lastTick := w.tick + slotCount
+	for tick := w.findOccupiedTick(w.tick+1, lastTick); tick <= lastTick; tick = w.findOccupiedTick(tick+1, lastTick) {
+		if slot := &w.slots[tick%slotCount]; slot.next != slot {
 			return w.start.Add(time.Duration(tick) * Resolution)
-		} else {
-			w.occupied[index/64] &^= 1 << (index % 64)
 		}
+		w.clearOccupied(tick)
 	}
 	return time.Time{}
 }
