@@ -26,8 +26,10 @@ func TrimStreams(streams []*Stream, maxSize int) int {
 		trackSizes = trackSizes[1:]
 	}
 	_, totalSize = measureTracks(streams, func(cache *trackCache) {
-		for cache.size() > maxSize/len(trackSizes) && len(cache.queue) > 1 {
+		for cache.size() > maxSize/len(trackSizes) && cache.queue.Len() > 1 {
+			oldest := cache.getFrame(cache.queue.At(0).position)
 			cache.evictOldest()
+			cache.copies.releaseCopies(func(frame *Frame) bool { return frame == oldest })
 		}
 	})
 	return totalSize
@@ -50,12 +52,9 @@ func measureTracks(streams []*Stream, trim func(*trackCache)) (trackSizes []int,
 	return trackSizes, totalSize
 }
 
-func (c *trackCache) size() int { return TrackOverhead + int(c.memorySize.Load()) }
+func (c *trackCache) size() int { return TrackOverhead + c.memorySize + int(c.copies.size.Load()) }
 
 func (c *trackCache) releaseOlderCopies() {
-	for _, frame := range c.queue {
-		if getCaptureInterval(frame, c.latest.Load()) > liveCopyDuration {
-			frame.releaseCopies()
-		}
-	}
+	latest := c.latest.Load()
+	c.copies.releaseCopies(func(frame *Frame) bool { return getCaptureInterval(frame, latest) > liveCopyDuration })
 }

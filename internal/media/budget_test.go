@@ -2,6 +2,7 @@ package media
 
 import (
 	"bytes"
+	"math"
 	"runtime"
 	"slices"
 	"testing"
@@ -71,6 +72,33 @@ func TestLimitCountsAllCopiesAndReleasesThemBeforeKeyframes(t *testing.T) {
 		keyframe := stream.GetLatestKeyframe(FirstVideoTrack)
 		if keyframe == nil || len(keyframe.Chunks.GetPayloads(keyframe, packetize)) != frameSize/1200 {
 			t.Errorf("stream %d has lost its keyframe or the keyframe's chunks", index)
+		}
+	}
+}
+
+func TestCacheReleasesCopiesThatNoViewerUses(t *testing.T) {
+	const gopLength, usedIndex, unusedIndex, frameSize = 250, 1, 2, 30_000
+	stream, packetizeCounts := NewStream(), map[*Frame]int{}
+	packetize := func(frame *Frame) [][]byte {
+		packetizeCounts[frame]++
+		return [][]byte{bytes.Clone(frame.Data)}
+	}
+	var frames []*Frame
+	for index := range gopLength {
+		frame := buildFrame(index, gopLength, make([]byte, frameSize))
+		frames = append(frames, frame)
+		stream.Append(frame)
+		for _, used := range []*Frame{frame, frames[min(usedIndex, index)]} {
+			used.RTPPayloads.GetPayloads(used, packetize)
+		}
+	}
+	if size := TrimStreams([]*Stream{stream}, math.MaxInt); size > gopLength*frameSize*5/4 {
+		t.Errorf("the cache holds %d bytes, expected %d of frames and the copies of about a second", size, gopLength*frameSize)
+	}
+	for index, expectedCount := range map[int]int{0: 1, usedIndex: 1, unusedIndex: 2, gopLength - 1: 1} {
+		frame := frames[index]
+		if frame.RTPPayloads.GetPayloads(frame, packetize); packetizeCounts[frame] != expectedCount {
+			t.Errorf("frame %d was packetized %d times, expected %d", index, packetizeCounts[frame], expectedCount)
 		}
 	}
 }

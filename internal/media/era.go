@@ -37,7 +37,7 @@ func (f *Frame) InEra(era Era) *Frame {
 	eraFrame.original = f
 	if f.eraFrame == nil {
 		f.eraFrame = eraFrame
-		f.copies.addSize(FrameOverhead)
+		f.chargeCopy(FrameOverhead)
 	}
 	return eraFrame
 }

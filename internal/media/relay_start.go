@@ -10,6 +10,9 @@ const relayHistory = 3 * time.Second
 // newest frame of track, or 0. If that position is no longer cached, the result is a later keyframe.
 // A rendition that has stopped is not started, because it would briefly be the only one in the child's cache.
 func (s *Stream) FindFrameForRelay(track Track, next Position) *Frame {
+	if uint64(next) >= s.getTrack(track).endPosition.Load() {
+		return nil
+	}
 	// The keyframe is read first: a frame that is appended in between must not look like a gap.
 	keyframe := s.GetLatestKeyframe(track)
 	if frame := s.GetFrame(track, next); frame != nil {

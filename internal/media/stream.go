@@ -51,29 +51,30 @@ func (s *Stream) Append(frame *Frame) bool {
 			return false
 		}
 		cache = &trackCache{}
-	} else if latest := cache.latest.Load(); frame.Position <= latest.Position ||
-		frame.Position > latest.Position+1 && !frame.Keyframe {
+	} else if end := Position(cache.endPosition.Load()); frame.Position < end || frame.Position > end && !frame.Keyframe {
 		return false
 	}
-	cache.appendFrame(frame, s.findRetainedTime(frame.Track))
+	cache.appendFrame(frame, s.findRetainedOffset(frame.Track))
 	s.highestPosition = max(s.highestPosition, frame.Position)
-	s.tracks[frame.Track].Store(cache)
+	if s.tracks[frame.Track].Load() == nil {
+		s.tracks[frame.Track].Store(cache)
+	}
 	for _, notify := range s.subscribers {
 		(*notify)()
 	}
 	return true
 }
 
-// findRetainedTime returns the capture time from which track has to be cached for the sake of other tracks. A viewer
+// findRetainedOffset returns the capture offset from which track has to be cached for the sake of other tracks. A viewer
 // who starts at any cached keyframe needs the audio from there on. It requires mutex.
-func (s *Stream) findRetainedTime(track Track) int64 {
-	retainedTime := int64(math.MaxInt64)
+func (s *Stream) findRetainedOffset(track Track) time.Duration {
+	retainedOffset := time.Duration(math.MaxInt64)
 	for videoTrack := FirstVideoTrack; videoTrack <= LastVideoTrack && track == AudioTrack; videoTrack++ {
 		if cache := s.tracks[videoTrack].Load(); cache != nil {
-			retainedTime = min(retainedTime, cache.queue[0].CaptureTime)
+			retainedOffset = min(retainedOffset, cache.oldestOffset)
 		}
 	}
-	return retainedTime
+	return retainedOffset
 }
 
 // removeTracks requires mutex.
@@ -114,21 +115,15 @@ func (s *Stream) ListStartFrames() (frames []*Frame) {
 	defer s.mutex.Unlock()
 	for track := FirstVideoTrack; track <= LastVideoTrack; track++ {
 		if keyframe := s.GetLatestKeyframe(track); keyframe != nil && !s.HasRenditionStopped(track) {
-			queue := s.getTrack(track).queue
-			frames = append(frames, queue[slices.Index(queue, keyframe):]...)
+			frames = s.getTrack(track).appendFrames(frames, func(cached *frameSummary) bool { return cached.position >= keyframe.Position })
 		}
 	}
 	latestAudio := s.GetLatest(AudioTrack)
 	if latestAudio == nil {
 		return frames
 	}
-	startTime := s.findAudioStartTime(latestAudio)
-	for _, frame := range s.getTrack(AudioTrack).queue {
-		if frame.CaptureTime >= startTime {
-			frames = append(frames, frame)
-		}
-	}
-	return frames
+	startOffset := time.Duration(s.findAudioStartTime(latestAudio)) * time.Microsecond
+	return s.getTrack(AudioTrack).appendFrames(frames, func(cached *frameSummary) bool { return cached.captureOffset >= startOffset })
 }
 
 // GetGeneration returns the generation of the cached frames, or 0 before the first frame.
@@ -159,10 +154,7 @@ func (s *Stream) getTrack(track Track) *trackCache {
 
 // GetFrame returns the frame at position, or nil if it is not cached.
 func (s *Stream) GetFrame(track Track, position Position) *Frame {
-	if frame := s.getTrack(track).slots[position%maxCachedFrames].Load(); frame != nil && frame.Position == position {
-		return frame
-	}
-	return nil
+	return s.getTrack(track).getFrame(position)
 }
 
 // GetLatest returns the track's newest frame, or nil.

@@ -3,6 +3,8 @@ package media
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/support/deque"
 )
 
 const (
@@ -16,62 +18,113 @@ const (
 	minBitrateInterval = 500 * time.Millisecond
 )
 
+// frameSummary is what the writer needs of a cached frame. The frame itself has left the CPU's caches by its eviction.
+type frameSummary struct {
+	position      Position
+	captureOffset time.Duration
+	// memorySize is the bytes of the frame without its copies.
+	dataSize, memorySize int32
+}
+
 // trackCache is the ring of one track's frames in one generation.
 type trackCache struct {
-	slots       [maxCachedFrames]atomic.Pointer[Frame]
-	latest      atomic.Pointer[Frame]
-	keyframe    atomic.Pointer[Frame]
+	latest   atomic.Pointer[Frame]
+	keyframe atomic.Pointer[Frame]
+	// endPosition is the position after that of latest, or 0.
+	endPosition atomic.Uint64
 	bitrate     atomic.Int64
 	isWithdrawn atomic.Bool
 	// keyframeInterval is the time between the two latest keyframes.
 	keyframeInterval atomic.Int64
-	// memorySize is the bytes of the queued frames with all their copies.
-	memorySize atomic.Int64
 
-	// Only the writer uses the fields below.
-	queue            []*Frame
-	byteCount        int
-	previousKeyframe Position
+	// Stream.mutex guards the fields from here to copies. oldestOffset is that of the first element of queue.
+	queue                deque.Deque[frameSummary]
+	oldestOffset         time.Duration
+	dataSize, memorySize int
+	latestKeyframe       frameSummary
+	previousKeyframe     Position
+	copyReleaseOffset    time.Duration
+
+	copies copyList
+	slots  [maxCachedFrames]atomic.Pointer[Frame]
 }
 
-// appendFrame keeps the frames from retainedTime on, a capture time, unless they exceed a size limit.
-func (c *trackCache) appendFrame(frame *Frame, retainedTime int64) {
-	if keyframe := c.keyframe.Load(); keyframe != nil && frame.Keyframe {
-		c.previousKeyframe = keyframe.Position
-		c.keyframeInterval.Store(int64(getCaptureInterval(keyframe, frame)))
+// appendFrame keeps the frames from retainedOffset on, a capture offset, unless they exceed a size limit.
+func (c *trackCache) appendFrame(frame *Frame, retainedOffset time.Duration) {
+	added := frameSummary{frame.Position, frame.CaptureOffset(), int32(len(frame.Data)), int32(FrameOverhead + cap(frame.Data))}
+	if frame.Keyframe && c.keyframe.Load() != nil {
+		c.previousKeyframe = c.latestKeyframe.position
+		c.keyframeInterval.Store(int64(added.captureOffset - c.latestKeyframe.captureOffset))
 	}
-	c.byteCount += len(frame.Data)
-	for len(c.queue) > 0 && c.shouldEvict(c.queue[0], frame, retainedTime) {
+	c.dataSize += int(added.dataSize)
+	c.memorySize += int(added.memorySize)
+	for c.queue.Len() > 0 && c.shouldEvict(c.queue.At(0), &added, retainedOffset) {
 		c.evictOldest()
 	}
-	frame.setCache(c)
-	c.queue = append(c.queue, frame)
+	frame.setCopyList(&c.copies)
+	c.queue.PushBack(added)
 	c.slots[frame.Position%maxCachedFrames].Store(frame)
 	c.latest.Store(frame)
 	if frame.Keyframe {
+		c.latestKeyframe = added
 		c.keyframe.Store(frame)
 		c.isWithdrawn.Store(false)
 	}
-	if interval := getCaptureInterval(c.queue[0], frame); interval >= minBitrateInterval {
-		c.bitrate.Store(int64(float64(8*(c.byteCount-len(c.queue[0].Data))) / interval.Seconds()))
+	c.endPosition.Store(uint64(frame.Position + 1))
+	oldest := c.queue.At(0)
+	c.oldestOffset = oldest.captureOffset
+	if interval := added.captureOffset - oldest.captureOffset; interval >= minBitrateInterval {
+		c.bitrate.Store(int64(float64(8*(c.dataSize-int(oldest.dataSize))) / interval.Seconds()))
 	}
+	// The interval also ends at a step back of the capture times.
+	if (added.captureOffset - c.copyReleaseOffset).Abs() >= copyReleaseInterval {
+		c.copyReleaseOffset = added.captureOffset
+		c.releaseUnusedCopies()
+	}
+}
+
+func (c *trackCache) getFrame(position Position) *Frame {
+	if frame := c.slots[position%maxCachedFrames].Load(); frame != nil && frame.Position == position {
+		return frame
+	}
+	return nil
+}
+
+// appendFrames appends the cached frames that match to frames.
+func (c *trackCache) appendFrames(frames []*Frame, matches func(*frameSummary) bool) []*Frame {
+	for index := range c.queue.Len() {
+		if cached := c.queue.At(index); matches(cached) {
+			frames = append(frames, c.getFrame(cached.position))
+		}
+	}
+	return frames
 }
 
 func (c *trackCache) evictOldest() {
-	oldest := c.queue[0]
-	c.queue[0], c.queue = nil, c.queue[1:]
-	c.byteCount -= len(oldest.Data)
-	oldest.setCache(nil)
-	c.keyframe.CompareAndSwap(oldest, nil)
-	c.slots[oldest.Position%maxCachedFrames].Store(nil)
+	oldest := c.queue.PopFront()
+	c.dataSize -= int(oldest.dataSize)
+	c.memorySize -= int(oldest.memorySize)
+	if oldest.position == c.latestKeyframe.position {
+		c.keyframe.Store(nil)
+	}
+	c.slots[oldest.position%maxCachedFrames].Store(nil)
+	if c.queue.Len() > 0 {
+		c.oldestOffset = c.queue.At(0).captureOffset
+	}
 }
 
-func (c *trackCache) shouldEvict(oldest, newest *Frame, retainedTime int64) bool {
-	if c.byteCount > maxCachedBytes || newest.Position-oldest.Position >= maxCachedFrames {
+func (c *trackCache) shouldEvict(oldest, newest *frameSummary, retainedOffset time.Duration) bool {
+	if c.dataSize > maxCachedBytes || newest.position-oldest.position >= maxCachedFrames {
 		return true
 	}
-	return oldest.Position < c.previousKeyframe && oldest.CaptureTime < retainedTime &&
-		getCaptureInterval(oldest, newest) > minCachedDuration
+	return oldest.position < c.previousKeyframe && oldest.captureOffset < retainedOffset &&
+		newest.captureOffset-oldest.captureOffset > minCachedDuration
+}
+
+// releaseUnusedCopies keeps those of the latest keyframe, with which the next viewer starts.
+func (c *trackCache) releaseUnusedCopies() {
+	keyframe := c.keyframe.Load()
+	c.copies.releaseCopies(func(frame *Frame) bool { return !frame.takeCopyUse() && frame != keyframe })
 }
 
 func getCaptureInterval(first, last *Frame) time.Duration {

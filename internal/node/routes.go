@@ -10,6 +10,7 @@ import (
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/shows/succession"
 	"github.com/liverelay/liverelay/internal/support/metric"
+	"github.com/liverelay/liverelay/internal/support/processors"
 )
 
 const showStateTimeout = time.Second
@@ -48,6 +49,7 @@ func (n *node) startCascade() (*cascade.Manager, error) {
 	}
 	n.addGauge("liverelay_cache_bytes", "Memory of the caches of all shows, with all copies of their frames.",
 		func() float64 { return float64(manager.GetCacheSize()) })
+	processors.HalveHeadroomFor(func() int { return int(manager.GetCacheSize()) })
 	n.startLoop(manager.Run)
 	n.startTask("links to parents", manager.RunLinks)
 	return manager, nil

@@ -18,7 +18,18 @@ const (
 	minLiveHeapSize = 4 << 20
 )
 
-var getStaticHeapSize atomic.Pointer[func() int]
+var getStaticHeapSize, getCacheHeapSize atomic.Pointer[func() int]
+
+// HalveHeadroomFor applies GOGC to half of getSize bytes of cached frames, or to the rest of the heap if that is larger.
+// Frames have few pointers for their size, so more frequent collections cost little. See journal/cache-memory.md.
+func HalveHeadroomFor(getSize func() int) { getCacheHeapSize.Store(&getSize) }
+
+func readSize(getSize *atomic.Pointer[func() int]) int {
+	if get := getSize.Load(); get != nil {
+		return (*get)()
+	}
+	return 0
+}
 
 // ExcludeFromHeapGoal keeps GOGC from applying to getSize bytes of long-lived data without pointers. A collection does
 // not scan such data, so headroom for it would only double its memory. See journal/end-archive.md.
@@ -59,11 +70,12 @@ func (h *heapHeadroom) setSampleCount(sampleCount int) {
 	h.remainingSampleCount = sampleCount
 	size := maxHeapHeadroom * uint64(sampleCount) / headroomSampleCount
 	liveSize := max(readRuntimeMetric("/gc/heap/live:bytes"), minLiveHeapSize)
-	dynamicSize := int(liveSize)
-	if getSize := getStaticHeapSize.Load(); getSize != nil {
-		dynamicSize = max(dynamicSize-(*getSize)(), minLiveHeapSize)
-	}
-	percent := max(h.basePercent*dynamicSize/int(liveSize)+int(100*size/liveSize), int(100*h.recentSize/liveSize))
+	dynamicSize, cacheSize := int(liveSize)-readSize(&getStaticHeapSize), readSize(&getCacheHeapSize)
+	// The cache may have grown since the collection that has measured liveSize.
+	dynamicSize = max(dynamicSize-cacheSize, min(cacheSize, dynamicSize)/2, minLiveHeapSize)
+	// A cache turns over in about collectionSampleCount samples.
+	recentSize := max(int(h.recentSize)-cacheSize, 0)
+	percent := max(h.basePercent*dynamicSize/int(liveSize)+int(100*size/liveSize), 100*recentSize/int(liveSize))
 	// Each change stops the world, so a small one is left out.
 	change := max(percent-h.appliedPercent, h.appliedPercent-percent)
 	if change > percent/4 || change > 0 && percent == h.basePercent {

@@ -212,3 +212,17 @@ func TestLongRunQueueDoublesTheProcessorsForAWindow(t *testing.T) {
 		t.Errorf("%d processors after the window, expected 1", p.processorCount())
 	}
 }
+
+func TestCachedFramesGetHalfTheHeadroom(t *testing.T) {
+	const cacheSize = 64 << 20
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	defer getCacheHeapSize.Store(nil)
+	HalveHeadroomFor(func() int { return cacheSize })
+	cachedData := make([]byte, cacheSize)
+	runtime.GC()
+	newHeapHeadroom().decayByOneSample()
+	if heapGoal := readRuntimeMetric("/gc/heap/goal:bytes"); heapGoal < cacheSize*7/5 || heapGoal > cacheSize*7/4 {
+		t.Errorf("heap goal = %d, expected about 1.5 times %d", heapGoal, cacheSize)
+	}
+	runtime.KeepAlive(cachedData)
+}
