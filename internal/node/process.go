@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/liverelay/liverelay/internal/node/config"
+	"github.com/liverelay/liverelay/internal/support/hugepages"
 	"github.com/liverelay/liverelay/internal/support/logwriter"
 	"github.com/liverelay/liverelay/internal/support/processors"
 )
@@ -35,6 +36,9 @@ func RunProcess(ctx context.Context, role config.Role, configPath string, exitOn
 	// A store's fsync blocks its processor until the runtime's monitor thread notices.
 	if role != config.RoleStore {
 		go processors.ScaleWithLoad(ctx)
+	}
+	if role == config.RoleRelay {
+		go hugepages.CollapseMemory(ctx)
 	}
 	return Run(ctx, role, configuration, slog.Default())
 }

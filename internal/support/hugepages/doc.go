@@ -1,0 +1,3 @@
+// Package hugepages moves a process's memory to transparent huge pages. A relay touches the state of many viewers and
+// shows once per wake-up, and in a virtual machine each TLB miss walks two page tables. See journal/show-cost.md.
+package hugepages
