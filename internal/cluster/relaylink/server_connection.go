@@ -193,11 +193,15 @@ func (c *serverConnection) defersFrames() bool {
 // It reports whether the next poll should not wait for sendInterval.
 func (c *serverConnection) writeFrames(now time.Time) (isUrgent bool) {
 	var minVideoTime time.Time
-	if c.packets.congestion.isCongested() {
+	isCongested := c.packets.congestion.isCongested()
+	if isCongested {
 		minVideoTime = now.Add(-maxCongestedLag)
 	}
 	for class := range trackClassCount {
 		for _, subscription := range c.active {
+			if class == classAudio && !isCongested && subscription.holdsAudio(now) {
+				continue
+			}
 			for class != classVideo || !subscription.isSuspended {
 				queue := subscription.fillQueue(class, minVideoTime)
 				if !queue.hasFragment() {
@@ -206,6 +210,7 @@ func (c *serverConnection) writeFrames(now time.Time) (isUrgent bool) {
 				if !c.packets.canSend() {
 					return true
 				}
+				subscription.sendTime = now
 				subscription.hopDelay.recordSend(now, queue.peekFragment().frame)
 				c.packets.writeFragment(subscription.id, queue)
 			}
