@@ -12,11 +12,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/liverelay/liverelay/internal/support/periodic"
+	"github.com/liverelay/liverelay/internal/support/processors"
 )
 
 const (
 	collapseInterval = 5 * time.Second
-	settingsPath     = "/sys/kernel/mm/transparent_hugepage/"
+	// minCPUTime per collapseInterval leaves out an idle process, which would save less than the collapses cost.
+	minCPUTime   = collapseInterval / 20
+	settingsPath = "/sys/kernel/mm/transparent_hugepage/"
 	// At most one in maxAbsentPageDivisor pages of a range may be absent, because a collapse makes them resident.
 	maxAbsentPageDivisor = 8
 	// A thread that touches a range during its collapse waits. So a pause of pauseFactor times the duration of the
@@ -31,9 +34,16 @@ const (
 // MADV_HUGEPAGE is no alternative: a page fault of any thread could then wait for the kernel's memory compaction.
 func CollapseMemory(ctx context.Context) {
 	hugePageSize, err := strconv.Atoi(readSetting("hpage_pmd_size"))
-	if err == nil && strings.Contains(readSetting("enabled"), "[madvise]") {
-		periodic.Run(ctx, collapseInterval, func() { collapseRanges(ctx, uintptr(hugePageSize)) })
+	if err != nil || !strings.Contains(readSetting("enabled"), "[madvise]") {
+		return
 	}
+	cpuTime := processors.ReadCPUTime()
+	periodic.Run(ctx, collapseInterval, func() {
+		if processors.ReadCPUTime()-cpuTime >= minCPUTime {
+			collapseRanges(ctx, uintptr(hugePageSize))
+		}
+		cpuTime = processors.ReadCPUTime()
+	})
 }
 
 func collapseRanges(ctx context.Context, size uintptr) {
