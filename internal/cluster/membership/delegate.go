@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"log/slog"
@@ -35,11 +36,11 @@ func (d delegate) MergeRemoteState(state []byte, _ bool) { d.mergeLoads(state) }
 func (d delegate) NotifyJoin(node *memberlist.Node) { d.NotifyUpdate(node) }
 
 func (d delegate) NotifyUpdate(node *memberlist.Node) {
-	member := Member{Name: node.Name, ID: ids.DeriveRelayID(node.Name), GossipAddress: getGossipAddress(node)}
+	member, err := d.decodeMember(node)
 	if member.ID == d.selfID {
 		return
 	}
-	if err := json.Unmarshal(node.Meta, &member); err != nil {
+	if err != nil {
 		d.logger.Warn("ignored a malformed node description", "member", node.Name, "error", err)
 		return
 	}
@@ -49,6 +50,21 @@ func (d delegate) NotifyUpdate(node *memberlist.Node) {
 	d.pruneDepartures(member.Name)
 	d.loads.AddMember(member.ID)
 	d.publishTopology()
+}
+
+// decodeMember does not parse a known description again. Each state exchange has those of all members.
+func (l *List) decodeMember(node *memberlist.Node) (member Member, err error) {
+	id := ids.DeriveRelayID(node.Name)
+	l.mutex.Lock()
+	known, isKnown := l.peers[id]
+	l.mutex.Unlock()
+	if isKnown && bytes.Equal(known.node.Meta, node.Meta) {
+		member = known.member
+	} else {
+		err = json.Unmarshal(node.Meta, &member)
+	}
+	member.Name, member.ID, member.GossipAddress = node.Name, id, getGossipAddress(node)
+	return member, err
 }
 
 func (d delegate) NotifyLeave(node *memberlist.Node) {

@@ -2,7 +2,6 @@ package membership
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -111,10 +110,7 @@ func (l *List) hasMemberAt(address netip.AddrPort) bool {
 // NotifyAlive sees every description, also one that memberlist then ignores because its incarnation number is
 // not higher. A restarted node counts from 1 again, and raises its number only when it sees its old description.
 func (d delegate) NotifyAlive(node *memberlist.Node) error {
-	var described Member
-	if json.Unmarshal(node.Meta, &described) == nil {
-		described.Name, described.ID = node.Name, ids.DeriveRelayID(node.Name)
-		described.GossipAddress = getGossipAddress(node)
+	if described, err := d.decodeMember(node); err == nil {
 		// memberlist.Create receives gossip before it stores this node's description, and could keep an earlier run's.
 		if described.ID == d.selfID && described.Instance == d.GetSelf().Instance {
 			d.isDescribed.Store(true)
