@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,8 +33,9 @@ const (
 
 // addressResult is the last probe of one advertised address.
 type addressResult struct {
-	address netip.AddrPort
-	err     error
+	address    netip.AddrPort
+	err        error
+	isIsolated bool
 }
 
 // relayResult is the last probe of all addresses of one relay process.
@@ -63,7 +65,7 @@ type ReachabilityMonitor struct {
 	ReportUnreachable func([]ids.RelayID)
 
 	getMembers    func() []membership.Member
-	identifyRelay func(ctx context.Context, address string) (ids.RelayID, error)
+	identifyRelay func(ctx context.Context, address string) (probe.Answer, error)
 	logger        *slog.Logger
 	gauge         *prometheus.GaugeVec
 	// unreachable is replaced after each round, and read by any goroutine.
@@ -83,7 +85,8 @@ func NewReachabilityMonitor(
 	return m
 }
 
-// IsUnreachable reports the result of the last round.
+// IsUnreachable reports the result of the last round. It also covers a relay that has answered that it is isolated: that
+// redirects every client, for seconds before gossip removes it.
 func (m *ReachabilityMonitor) IsUnreachable(id ids.RelayID) bool {
 	return (*m.unreachable.Load())[id]
 }
@@ -130,11 +133,11 @@ func (m *ReachabilityMonitor) probeRelays(ctx context.Context) map[ids.RelayID]r
 		results[relay.ID] = result
 		for index, address := range relay.MediaAddresses {
 			probes.Go(func() {
-				id, err := m.identifyRelay(ctx, address.String())
-				if err == nil && id != relay.ID {
+				answer, err := m.identifyRelay(ctx, address.String())
+				if err == nil && answer.Relay != relay.ID {
 					err = errors.New("answered by another relay")
 				}
-				addresses[index] = addressResult{address, err}
+				addresses[index] = addressResult{address, err, answer.IsIsolated}
 			})
 		}
 	}
@@ -151,7 +154,7 @@ func (m *ReachabilityMonitor) publishResults(results map[ids.RelayID]relayResult
 	var reported []ids.RelayID
 	for id, result := range results {
 		err := result.findFailure(routableFamilies)
-		unreachable[id] = err != nil
+		unreachable[id] = err != nil || slices.ContainsFunc(result.addresses, func(a addressResult) bool { return a.isIsolated })
 		if m.updateOutage(result, err); result.outage.isReported {
 			reported = append(reported, id)
 		}
@@ -165,9 +168,9 @@ func (m *ReachabilityMonitor) publishResults(results map[ids.RelayID]relayResult
 			m.gauge.DeleteLabelValues(result.relay.Name)
 		}
 	}
-	for id, result := range results {
+	for _, result := range results {
 		value := 0.0
-		if unreachable[id] {
+		if !result.outage.startTime.IsZero() {
 			value = 1
 		}
 		m.gauge.WithLabelValues(result.relay.Name).Set(value)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/ids"
+	"github.com/liverelay/liverelay/internal/native/probe"
 )
 
 type lineCounter struct{ count *atomic.Int32 }
@@ -34,13 +35,13 @@ func TestRelayThatHasAnsweredIsReportedOnlyAfterADelay(t *testing.T) {
 		logger := slog.New(slog.NewTextHandler(lineCounter{&warningCount}, &slog.HandlerOptions{Level: slog.LevelWarn}))
 		monitor := NewReachabilityMonitor(func() []membership.Member { return relays }, nil, logger)
 		failureTime := time.Now().Add(time.Minute)
-		monitor.identifyRelay = func(_ context.Context, address string) (ids.RelayID, error) {
+		monitor.identifyRelay = func(_ context.Context, address string) (probe.Answer, error) {
 			id := ids.RelayID(netip.MustParseAddrPort(address).Port())
 			isFlapping := id == 4 && time.Now().Unix()%4 == 3
 			if id == 1 || id == 2 && time.Now().After(failureTime) || isFlapping {
-				return 0, context.DeadlineExceeded
+				return probe.Answer{}, context.DeadlineExceeded
 			}
-			return id, nil
+			return probe.Answer{Relay: id}, nil
 		}
 		var reported atomic.Value
 		monitor.ReportUnreachable = func(relays []ids.RelayID) { reported.Store(slices.Sorted(slices.Values(relays))) }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/ids"
+	"github.com/liverelay/liverelay/internal/native/probe"
 )
 
 func TestRelayIsUnreachableOnlyIfAnotherAnswersInItsFamily(t *testing.T) {
@@ -32,12 +33,12 @@ func TestRelayIsUnreachableOnlyIfAnotherAnswersInItsFamily(t *testing.T) {
 		silentPattern.Store("none")
 		getMembers := func() []membership.Member { return relays }
 		monitor := NewReachabilityMonitor(getMembers, nil, slog.New(slog.DiscardHandler))
-		monitor.identifyRelay = func(ctx context.Context, address string) (ids.RelayID, error) {
+		monitor.identifyRelay = func(ctx context.Context, address string) (probe.Answer, error) {
 			if strings.Contains(address, silentPattern.Load().(string)) {
 				<-ctx.Done()
-				return 0, ctx.Err()
+				return probe.Answer{}, ctx.Err()
 			}
-			return ids.RelayID(netip.MustParseAddrPort(address).Port()), nil
+			return probe.Answer{Relay: ids.RelayID(netip.MustParseAddrPort(address).Port())}, nil
 		}
 		go monitor.Run(t.Context())
 		for _, step := range []struct {
@@ -56,6 +57,29 @@ func TestRelayIsUnreachableOnlyIfAnotherAnswersInItsFamily(t *testing.T) {
 			if !slices.Equal(actual, step.expected) {
 				t.Errorf("silent %q: unreachable = %v, expected %v", step.silentPattern, actual, step.expected)
 			}
+		}
+	})
+}
+
+func TestIsolatedRelayIsTriedLastWithoutAReport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		relays := []membership.Member{{
+			ID: 1, Role: membership.RoleRelay, Fingerprint: "a", MediaAddresses: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:1")},
+		}}
+		var isIsolated atomic.Bool
+		monitor := NewReachabilityMonitor(func() []membership.Member { return relays }, nil, slog.New(slog.DiscardHandler))
+		monitor.identifyRelay = func(context.Context, string) (probe.Answer, error) {
+			return probe.Answer{Relay: 1, IsIsolated: isIsolated.Load()}, nil
+		}
+		monitor.ReportUnreachable = func([]ids.RelayID) { t.Error("reported a relay that answers at its address") }
+		go monitor.Run(t.Context())
+		for _, expected := range []bool{true, false, true} {
+			isIsolated.Store(expected)
+			if time.Sleep(probeRoundInterval * 3 / 2); monitor.IsUnreachable(1) != expected {
+				t.Errorf("IsUnreachable = %t, expected %t", !expected, expected)
+			}
+			time.Sleep(2 * reportDelay)
+			synctest.Wait()
 		}
 	})
 }

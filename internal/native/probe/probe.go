@@ -14,14 +14,24 @@ import (
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
-const retransmissionInterval = 250 * time.Millisecond
+const (
+	retransmissionInterval = 250 * time.Millisecond
+	// IsolatedRetryAfter is in the answer of a relay that is cut off from its region, and so cannot gossip that.
+	IsolatedRetryAfter = time.Second
+)
 
-// IdentifyRelay returns the ID of the relay that answers at address before ctx ends. It sends a check for a
+// Answer describes the relay at an address.
+type Answer struct {
+	Relay      ids.RelayID
+	IsIsolated bool
+}
+
+// IdentifyRelay returns the relay that answers at address before ctx ends. It sends a check for a
 // connection that does not exist, which every relay answers without state and without counting a refusal.
-func IdentifyRelay(ctx context.Context, address string) (ids.RelayID, error) {
+func IdentifyRelay(ctx context.Context, address string) (Answer, error) {
 	conn, err := new(net.Dialer).DialContext(ctx, "udp", address)
 	if err != nil {
-		return 0, err
+		return Answer{}, err
 	}
 	defer conn.Close()
 	request := control.Request{Transaction: control.NewTransactionID(0), Kind: control.KindCheck}
@@ -31,13 +41,13 @@ func IdentifyRelay(ctx context.Context, address string) (ids.RelayID, error) {
 			continue
 		}
 		if err != nil {
-			return 0, fmt.Errorf("no answer over UDP; check the address, the firewall and the port mapping: %w", err)
+			return Answer{}, fmt.Errorf("no answer over UDP; check the address, the firewall and the port mapping: %w", err)
 		}
 		var response control.Response
 		if response.Parse(reply) != nil || response.Transaction != request.Transaction {
-			return 0, errors.New("answered over UDP by a program that is not a relay")
+			return Answer{}, errors.New("answered over UDP by a program that is not a relay")
 		}
-		return response.Relay, nil
+		return Answer{Relay: response.Relay, IsIsolated: response.RetryAfter > 0}, nil
 	}
 }
 

@@ -120,8 +120,8 @@ func (l *checklist) checkIsolation(ctx context.Context) error {
 }
 
 func (l *checklist) checkOwnUDPAddress(ctx context.Context, address string) error {
-	id, err := probe.IdentifyRelay(ctx, address)
-	if err == nil && id != ids.DeriveRelayID(l.config.Node.Name) {
+	answer, err := probe.IdentifyRelay(ctx, address)
+	if err == nil && answer.Relay != ids.DeriveRelayID(l.config.Node.Name) {
 		return fmt.Errorf("answered by a relay other than %s", l.config.Node.Name)
 	}
 	return err
