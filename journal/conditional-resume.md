@@ -75,6 +75,20 @@ The first frame's p99 was already 550 to 570 ms [before these changes](presentat
 - If the reply of an admitted conditional resume is lost, the viewer repeats the resume only after a probe's answer. That costs one more round trip than for an ordinary resume.
   At an RTT of 300 ms it also cost a second ticket in 4 of 37 gaps, until the repetition got a round trip of its own.
 
+## Waiting until a pause is ruled out
+`reconnect_pct` is right to count a declined resume: the phone makes a key pair and sends 2.4 kB, and the target opens the ticket and holds a slot. But a viewer cannot tell a pause of 200 ms from a crash
+before about 270 ms of silence, so a resume that does not start in such a pause is admitted at least one round trip later in a crash. We measured both ends, in virtual time:
+
+| The conditional resume leaves | Start a resume in a pause, % | Notice it | Notice a crash, % | Of a herd of 24 with little spare CPU, frozen after 2 s: mean (range) |
+|---|---|---|---|---|
+| **At the silence timeout** | 99.6 | 0.2 | 0.4 | 5.1 (2 to 10) |
+| As late as it can without a later admission | 58 | 0.2 | 0.4 | Not run |
+| After 280 ms, if the buffer then covers one repair (`experiments/recovery/wait-for-a-pause.patch`) | 8.7 | 0.2 | 0.6 | 13.6 (9 to 17) |
+
+The first three columns are `TestNoticedFaults` with 40 to 60 seeds per link, counting declined resumes. The last is `TestKnownIssueSlowHerdWithLittleSpareCPU` with seeds 1 to 20.
+Only the last row meets the advisory limit. It makes nobody notice less, freezes 2.7 times as many of a herd, and fails `TestCrashIsAnsweredInOneRoundTripAfterAPause`
+and `TestResumeAtARelayThatHasJustDiedIsReplaced`. So we keep the first, and miss that limit.
+
 ## Where a resume's time goes
 `experiments/recovery/trace-resumes.patch` and `summarize-trace.sh` time each phase inside the relay. The values are p50 / p90 / p99, in ms.
 
