@@ -110,6 +110,10 @@ export abstract class Client<Options extends ClientOptions> {
   protected hasMedia(): boolean {
     return true;
   }
+  /** Returns the factor by which the silence of `connection` may exceed the usual limits. */
+  protected getSilenceFactor(_connection: Connection): number {
+    return 1;
+  }
   /** Runs every POLL_INTERVAL_MS, after the statistics of the current connection, if any, have been read. */
   protected handlePoll(): void {}
 
@@ -352,7 +356,7 @@ export abstract class Client<Options extends ClientOptions> {
   /** Reports whether `silenceMs` means a fault. Before that, it starts the probes. */
   #checkSilence(connection: Connection, silenceMs: number): boolean {
     // A restart gets twice the timeout, because it includes an HTTP exchange.
-    const elapsedMs = Math.min(silenceMs, (performance.now() - this.#restartTime) / 2);
+    const elapsedMs = Math.min(silenceMs, (performance.now() - this.#restartTime) / 2) / this.getSilenceFactor(connection);
     if (elapsedMs >= this.silenceTimeoutMs) return true;
     if (elapsedMs >= PROBE_SILENCE_MS) this.gateways.startProbes();
     if (elapsedMs < LOST_GATEWAY_SILENCE_MS) return false;

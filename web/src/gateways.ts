@@ -21,6 +21,9 @@ const ANSWER_TIMEOUT_MS = 750;
 /** How long a gateway or a region is tried last. */
 const FAILURE_LIFETIME_MS = 30_000;
 const POLL_INTERVAL_MS = 20;
+/** One round probes at most this many gateways, of which the first PREFERRED_PROBE_COUNT are the preferred ones. */
+const MAX_PROBE_COUNT = 8;
+const PREFERRED_PROBE_COUNT = 3;
 
 export class Gateway {
   /** Known once it has answered a probe, which `GatewayList.startProbes` sends. */
@@ -43,14 +46,29 @@ export class Gateway {
 
 type ProbeState = "pending" | "silent" | "failed" | "answered";
 
-/** One probe of each gateway, all at once. */
+/** Draws the rest of a long list from ranges of growing size, so that the next region and distant ones are likely to be included. */
+function selectGateways(gateways: Gateway[]): Gateway[] {
+  if (gateways.length <= MAX_PROBE_COUNT) return gateways;
+  const selected = gateways.slice(0, PREFERRED_PROBE_COUNT);
+  for (let start = PREFERRED_PROBE_COUNT; selected.length < MAX_PROBE_COUNT; ) {
+    const end = Math.max(Math.round(start * (gateways.length / start) ** (1 / (MAX_PROBE_COUNT - selected.length))), start + 1);
+    selected.push(gateways[start + Math.floor(Math.random() * (end - start))]);
+    start = end;
+  }
+  return selected;
+}
+
+/** One probe of each selected gateway, all at once. The others count as failed, but not as lost. */
 class ProbeRound {
   readonly startTime = performance.now();
   readonly answerTimes = new Map<Gateway, number>();
   readonly #failures = new Set<Gateway>();
+  readonly #selected: Gateway[];
 
+  /** `gateways` is in the order of preference. */
   constructor(gateways: Gateway[]) {
-    for (const gateway of gateways) {
+    this.#selected = selectGateways(gateways);
+    for (const gateway of this.#selected) {
       gateway.sendProbe().then(() => this.answerTimes.set(gateway, performance.now()), () => this.#failures.add(gateway));
     }
   }
@@ -58,13 +76,17 @@ class ProbeRound {
   getState(gateway: Gateway): ProbeState {
     if (this.answerTimes.has(gateway)) return "answered";
     const delayMs = performance.now() - Math.min(...this.answerTimes.values());
-    if (this.#failures.has(gateway) || delayMs >= FAILURE_DELAY_MS) return "failed";
+    if (!this.hasProbed(gateway) || this.#failures.has(gateway) || delayMs >= FAILURE_DELAY_MS) return "failed";
     return delayMs >= SILENCE_DELAY_MS ? "silent" : "pending";
+  }
+
+  hasProbed(gateway: Gateway): boolean {
+    return this.#selected.includes(gateway);
   }
 
   /** Reports whether `gateway` has not answered, although another has. */
   isLost(gateway: Gateway): boolean {
-    return this.answerTimes.size > 0 && ["silent", "failed"].includes(this.getState(gateway));
+    return this.answerTimes.size > 0 && this.hasProbed(gateway) && ["silent", "failed"].includes(this.getState(gateway));
   }
 }
 
@@ -98,7 +120,7 @@ export class GatewayList {
 
   /** Lets the next request skip the dead gateways at once. */
   startProbes(): void {
-    if (this.#gateways.length > 1) this.#probes = this.#getRecentProbes() ?? new ProbeRound(this.#gateways);
+    if (this.#gateways.length > 1) this.#probes = this.#getRecentProbes() ?? new ProbeRound(this.#sortGateways(this.#failureTimes));
   }
 
   /** Drops what the probes have found, because the fault is over or the network has changed. */
@@ -160,13 +182,13 @@ export class GatewayList {
     };
 
     const order = this.#sortGateways(failureTimes);
-    startAttempt(order.find((gateway) => !probes?.isLost(gateway)) ?? order[0]);
+    startAttempt(order.find((gateway) => !probes || (probes.hasProbed(gateway) && !probes.isLost(gateway))) ?? order[0]);
     for (;;) {
       await Promise.race([sleep(POLL_INTERVAL_MS), new Promise<void>((resolve) => (wake = resolve))]);
       if (outcome) return outcome;
       const latest = attempts[attempts.length - 1];
       if (!probes && latest.state === "pending" && performance.now() - latest.startTime < PROBE_DELAY_MS) continue;
-      probes ??= this.#probes = this.#getRecentProbes() ?? new ProbeRound(this.#gateways);
+      probes ??= this.#probes = this.#getRecentProbes() ?? new ProbeRound(order);
       if (!isOver(latest, probes)) continue;
       // A change of the device's network fails a request too, so the first gateway gets another once it has answered.
       const tried = attempts.filter(({ state }, index) => index > 0 || state !== "unreachable").map(({ gateway }) => gateway);

@@ -19,6 +19,11 @@ export type { TrackKind, TrackState } from "./source-tracks.js";
 
 /** Longer than a viewer's, because a new host session costs every viewer a keyframe. */
 const SILENCE_TIMEOUT_MS = 2000;
+/** Half of the timeout, which applies once a gateway has answered a probe, is at least this many round trips. */
+const SILENCE_ROUND_TRIPS = 3;
+/** A reconnection has not helped if its session is replaced this soon too. Each such session in a row doubles the timeout. */
+const HELPFUL_DURATION_MS = 30_000;
+const MAX_SILENCE_FACTOR = 8;
 
 /** The start rendition's keyframe interval. The default renditions follow the track's size, which has no event, as often. */
 const ENCODER_UPDATE_INTERVAL_MS = 500;
@@ -51,6 +56,9 @@ export class Publisher extends Client<PublisherOptions> {
   #admitted?: SignaledConnection;
   /** The latest session that has connected. */
   #established?: SignaledConnection;
+  /** The sessions in a row that have ended in silence, and when the latest session began. */
+  #silenceCount = 0;
+  #adoptionTime = -Infinity;
 
   constructor(options: PublisherOptions) {
     super(options, "whip", SILENCE_TIMEOUT_MS);
@@ -75,6 +83,9 @@ export class Publisher extends Client<PublisherOptions> {
   }
 
   protected override adoptConnection(connection: Connection): void {
+    if (performance.now() - this.#adoptionTime >= HELPFUL_DURATION_MS) this.#silenceCount = 0;
+    if (this.connection && this.state === "recovering") this.#silenceCount++;
+    this.#adoptionTime = performance.now();
     const renewAdmission = async (gateway: Gateway) => this.#admitted?.renewAdmission(this.buildShowUrl(gateway, "whip"));
     this.#renewalTimer ??= setInterval(() => this.gateways.send(renewAdmission).catch(() => {}), RENEWAL_INTERVAL_MS);
     void this.#cues?.pollSession(connection);
@@ -88,6 +99,12 @@ export class Publisher extends Client<PublisherOptions> {
     };
     clearInterval(this.#encoderTimer);
     this.#encoderTimer = setInterval(updateEncoder, ENCODER_UPDATE_INTERVAL_MS);
+  }
+
+  protected override getSilenceFactor(connection: Connection): number {
+    const backoff = performance.now() - this.#adoptionTime < HELPFUL_DURATION_MS ? 2 ** (this.#silenceCount - 1) : 1;
+    const roundTripFactor = (SILENCE_ROUND_TRIPS * connection.roundTripTimeMs) / (SILENCE_TIMEOUT_MS / 2);
+    return Math.min(Math.max(1, backoff, roundTripFactor), MAX_SILENCE_FACTOR);
   }
 
   protected override createConnection(): SignaledConnection {

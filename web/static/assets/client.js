@@ -86,6 +86,10 @@ export class Client {
     hasMedia() {
         return true;
     }
+    /** Returns the factor by which the silence of `connection` may exceed the usual limits. */
+    getSilenceFactor(_connection) {
+        return 1;
+    }
     /** Runs every POLL_INTERVAL_MS, after the statistics of the current connection, if any, have been read. */
     handlePoll() { }
     get state() {
@@ -345,7 +349,7 @@ async function _Client_deletePrevious(previous) {
     __classPrivateFieldGet(this, _Client_instances, "m", _Client_setState).call(this, "connected", undefined, __classPrivateFieldGet(this, _Client_hasReportedError, "f"));
 }, _Client_checkSilence = function _Client_checkSilence(connection, silenceMs) {
     // A restart gets twice the timeout, because it includes an HTTP exchange.
-    const elapsedMs = Math.min(silenceMs, (performance.now() - __classPrivateFieldGet(this, _Client_restartTime, "f")) / 2);
+    const elapsedMs = Math.min(silenceMs, (performance.now() - __classPrivateFieldGet(this, _Client_restartTime, "f")) / 2) / this.getSilenceFactor(connection);
     if (elapsedMs >= this.silenceTimeoutMs)
         return true;
     if (elapsedMs >= PROBE_SILENCE_MS)

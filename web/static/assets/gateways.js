@@ -1,16 +1,16 @@
 /** Sends a request to the best of the app's gateways that works. journal/gateway-failover.md has the reasons. */
-var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (receiver, state, kind, f) {
-    if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a getter");
-    if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot read private member from an object whose class did not declare it");
-    return kind === "m" ? f : kind === "a" ? f.call(receiver) : f ? f.value : state.get(receiver);
-};
 var __classPrivateFieldSet = (this && this.__classPrivateFieldSet) || function (receiver, state, value, kind, f) {
     if (kind === "m") throw new TypeError("Private method is not writable");
     if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a setter");
     if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot write private member to an object whose class did not declare it");
     return (kind === "a" ? f.call(receiver, value) : f ? f.value = value : state.set(receiver, value)), value;
 };
-var _ProbeRound_failures, _GatewayList_instances, _GatewayList_gateways, _GatewayList_failureTimes, _GatewayList_probes, _GatewayList_getRecentProbes, _GatewayList_sortGateways;
+var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (receiver, state, kind, f) {
+    if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a getter");
+    if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot read private member from an object whose class did not declare it");
+    return kind === "m" ? f : kind === "a" ? f.call(receiver) : f ? f.value : state.get(receiver);
+};
+var _ProbeRound_failures, _ProbeRound_selected, _GatewayList_instances, _GatewayList_gateways, _GatewayList_failureTimes, _GatewayList_probes, _GatewayList_getRecentProbes, _GatewayList_sortGateways;
 import { fetchWithTimeout } from "./compatibility.js";
 import { StatusError, isFinalError, sleep } from "./connection.js";
 export const REGION_HEADER = "Liverelay-Region";
@@ -31,6 +31,9 @@ const ANSWER_TIMEOUT_MS = 750;
 /** How long a gateway or a region is tried last. */
 const FAILURE_LIFETIME_MS = 30000;
 const POLL_INTERVAL_MS = 20;
+/** One round probes at most this many gateways, of which the first PREFERRED_PROBE_COUNT are the preferred ones. */
+const MAX_PROBE_COUNT = 8;
+const PREFERRED_PROBE_COUNT = 3;
 export class Gateway {
     constructor(baseUrl) {
         this.baseUrl = baseUrl;
@@ -48,13 +51,28 @@ export class Gateway {
         this.region = (_a = response.headers.get(REGION_HEADER)) !== null && _a !== void 0 ? _a : undefined;
     }
 }
-/** One probe of each gateway, all at once. */
+/** Draws the rest of a long list from ranges of growing size, so that the next region and distant ones are likely to be included. */
+function selectGateways(gateways) {
+    if (gateways.length <= MAX_PROBE_COUNT)
+        return gateways;
+    const selected = gateways.slice(0, PREFERRED_PROBE_COUNT);
+    for (let start = PREFERRED_PROBE_COUNT; selected.length < MAX_PROBE_COUNT;) {
+        const end = Math.max(Math.round(start * (gateways.length / start) ** (1 / (MAX_PROBE_COUNT - selected.length))), start + 1);
+        selected.push(gateways[start + Math.floor(Math.random() * (end - start))]);
+        start = end;
+    }
+    return selected;
+}
+/** One probe of each selected gateway, all at once. The others count as failed, but not as lost. */
 class ProbeRound {
+    /** `gateways` is in the order of preference. */
     constructor(gateways) {
         this.startTime = performance.now();
         this.answerTimes = new Map();
         _ProbeRound_failures.set(this, new Set());
-        for (const gateway of gateways) {
+        _ProbeRound_selected.set(this, void 0);
+        __classPrivateFieldSet(this, _ProbeRound_selected, selectGateways(gateways), "f");
+        for (const gateway of __classPrivateFieldGet(this, _ProbeRound_selected, "f")) {
             gateway.sendProbe().then(() => this.answerTimes.set(gateway, performance.now()), () => __classPrivateFieldGet(this, _ProbeRound_failures, "f").add(gateway));
         }
     }
@@ -62,16 +80,19 @@ class ProbeRound {
         if (this.answerTimes.has(gateway))
             return "answered";
         const delayMs = performance.now() - Math.min(...this.answerTimes.values());
-        if (__classPrivateFieldGet(this, _ProbeRound_failures, "f").has(gateway) || delayMs >= FAILURE_DELAY_MS)
+        if (!this.hasProbed(gateway) || __classPrivateFieldGet(this, _ProbeRound_failures, "f").has(gateway) || delayMs >= FAILURE_DELAY_MS)
             return "failed";
         return delayMs >= SILENCE_DELAY_MS ? "silent" : "pending";
     }
+    hasProbed(gateway) {
+        return __classPrivateFieldGet(this, _ProbeRound_selected, "f").includes(gateway);
+    }
     /** Reports whether `gateway` has not answered, although another has. */
     isLost(gateway) {
-        return this.answerTimes.size > 0 && ["silent", "failed"].includes(this.getState(gateway));
+        return this.answerTimes.size > 0 && this.hasProbed(gateway) && ["silent", "failed"].includes(this.getState(gateway));
     }
 }
-_ProbeRound_failures = new WeakMap();
+_ProbeRound_failures = new WeakMap(), _ProbeRound_selected = new WeakMap();
 export class GatewayList {
     constructor(urls) {
         _GatewayList_instances.add(this);
@@ -94,7 +115,7 @@ export class GatewayList {
     startProbes() {
         var _a;
         if (__classPrivateFieldGet(this, _GatewayList_gateways, "f").length > 1)
-            __classPrivateFieldSet(this, _GatewayList_probes, (_a = __classPrivateFieldGet(this, _GatewayList_instances, "m", _GatewayList_getRecentProbes).call(this)) !== null && _a !== void 0 ? _a : new ProbeRound(__classPrivateFieldGet(this, _GatewayList_gateways, "f")), "f");
+            __classPrivateFieldSet(this, _GatewayList_probes, (_a = __classPrivateFieldGet(this, _GatewayList_instances, "m", _GatewayList_getRecentProbes).call(this)) !== null && _a !== void 0 ? _a : new ProbeRound(__classPrivateFieldGet(this, _GatewayList_instances, "m", _GatewayList_sortGateways).call(this, __classPrivateFieldGet(this, _GatewayList_failureTimes, "f"))), "f");
     }
     /** Drops what the probes have found, because the fault is over or the network has changed. */
     discardProbes() {
@@ -167,7 +188,7 @@ export class GatewayList {
             void response.then(handleResult, handleError).then(() => wake());
         };
         const order = __classPrivateFieldGet(this, _GatewayList_instances, "m", _GatewayList_sortGateways).call(this, failureTimes);
-        startAttempt((_a = order.find((gateway) => !(probes === null || probes === void 0 ? void 0 : probes.isLost(gateway)))) !== null && _a !== void 0 ? _a : order[0]);
+        startAttempt((_a = order.find((gateway) => !probes || (probes.hasProbed(gateway) && !probes.isLost(gateway)))) !== null && _a !== void 0 ? _a : order[0]);
         for (;;) {
             await Promise.race([sleep(POLL_INTERVAL_MS), new Promise((resolve) => (wake = resolve))]);
             if (outcome)
@@ -175,7 +196,7 @@ export class GatewayList {
             const latest = attempts[attempts.length - 1];
             if (!probes && latest.state === "pending" && performance.now() - latest.startTime < PROBE_DELAY_MS)
                 continue;
-            probes !== null && probes !== void 0 ? probes : (probes = __classPrivateFieldSet(this, _GatewayList_probes, (_b = __classPrivateFieldGet(this, _GatewayList_instances, "m", _GatewayList_getRecentProbes).call(this)) !== null && _b !== void 0 ? _b : new ProbeRound(__classPrivateFieldGet(this, _GatewayList_gateways, "f")), "f"));
+            probes !== null && probes !== void 0 ? probes : (probes = __classPrivateFieldSet(this, _GatewayList_probes, (_b = __classPrivateFieldGet(this, _GatewayList_instances, "m", _GatewayList_getRecentProbes).call(this)) !== null && _b !== void 0 ? _b : new ProbeRound(order), "f"));
             if (!isOver(latest, probes))
                 continue;
             // A change of the device's network fails a request too, so the first gateway gets another once it has answered.
