@@ -45,6 +45,8 @@ type hostLink struct {
 	countCopies func(direction link.Direction, datagram []byte) int
 	// listenAddress is where the host sends its media. The default is 127.0.0.1.
 	listenAddress netip.Addr
+	// networkNumber, if set, gives the host another address at the origin whenever it changes.
+	networkNumber *atomic.Int64
 }
 
 // startGatewayProxy returns a URL that stands for gatewayURL. The answers that it passes on route their
@@ -86,7 +88,8 @@ func (l hostLink) startForwarder(ctx context.Context, originAddress string, seed
 		cancel()
 		return 0, err
 	}
-	context.AfterFunc(ctx, func() { originSide.Close() })
+	firstSocket := originSide
+	context.AfterFunc(ctx, func() { firstSocket.Close() })
 	hostSide, err := net.ListenUDP("udp4", &net.UDPAddr{IP: l.listenAddress.AsSlice()})
 	if err != nil {
 		cancel()
@@ -96,7 +99,9 @@ func (l hostLink) startForwarder(ctx context.Context, originAddress string, seed
 
 	var hostAddress atomic.Pointer[net.UDPAddr]
 	input := make(chan link.Packet[struct{}])
-	readDatagrams := func(direction link.Direction, socket *net.UDPConn) {
+	currentNumber := cmp.Or(l.networkNumber, new(atomic.Int64))
+	socketNumber := currentNumber.Load()
+	readDatagrams := func(direction link.Direction, socket *net.UDPConn, number int64) {
 		defer cancel()
 		for {
 			buffer := make([]byte, 1500)
@@ -106,6 +111,8 @@ func (l hostLink) startForwarder(ctx context.Context, originAddress string, seed
 			}
 			if direction == link.Uplink {
 				hostAddress.Store(source)
+			} else if number != currentNumber.Load() {
+				continue
 			}
 			select {
 			case input <- link.Packet[struct{}]{Direction: direction, Data: buffer[:size]}:
@@ -113,9 +120,19 @@ func (l hostLink) startForwarder(ctx context.Context, originAddress string, seed
 			}
 		}
 	}
-	go readDatagrams(link.Uplink, hostSide)
-	go readDatagrams(link.Downlink, originSide.(*net.UDPConn))
+	go readDatagrams(link.Uplink, hostSide, socketNumber)
+	go readDatagrams(link.Downlink, originSide.(*net.UDPConn), socketNumber)
 	go l.shapeDatagrams(ctx, seed, input, func(packet link.Packet[struct{}]) {
+		if number := currentNumber.Load(); number != socketNumber {
+			socket, err := net.Dial("udp4", originAddress)
+			if err != nil {
+				cancel()
+				return
+			}
+			context.AfterFunc(ctx, func() { socket.Close() })
+			originSide, socketNumber = socket, number
+			go readDatagrams(link.Downlink, socket.(*net.UDPConn), number)
+		}
 		if packet.Direction == link.Downlink {
 			_, _ = hostSide.WriteToUDP(packet.Data, hostAddress.Load()) // A failure is a lost packet.
 		} else if _, err := originSide.Write(packet.Data); err != nil {

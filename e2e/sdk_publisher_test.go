@@ -269,3 +269,19 @@ func TestSDKPublisherNamesTheReasonOfItsEnd(t *testing.T) {
 	cluster.GetNode("gateway-1").Kill()
 	start(cluster.GetGatewayURL(), "").waitForEvent("stop:" + mobile.StopUnreachable)
 }
+
+func TestSDKPublisherGetsCuesAndAnOriginWithoutItsGateway(t *testing.T) {
+	t.Parallel()
+	regions := []localcluster.Region{{Name: localcluster.DefaultRegion, RelayCount: 1, OriginCount: 2, GatewayCount: 2}}
+	cluster := sdkCluster{startCluster(t, localcluster.Options{Regions: regions}), t}
+	preferred, other := cluster.GetNode("gateway-2"), cluster.GetNode("gateway-1")
+	seller := cluster.startSeller(sellerOptions{usesMobile: true, gatewayURL: preferred.GetGatewayURL() + " " + other.GetGatewayURL(), maxBitrates: []int{200_000}})
+	buyer := cluster.startBuyer()
+	buyer.waitForMedia(0)
+	preferred.Kill()
+	cluster.requireCueStored(other, "lot", "1", 600)
+	seller.waitForEvent("cue:lot1")
+	cluster.GetNode(cluster.waitForOrigin("")).Kill()
+	seller.waitForEvent(mobile.PublisherReconnecting)
+	buyer.waitForMedia(0)
+}

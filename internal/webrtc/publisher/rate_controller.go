@@ -24,9 +24,15 @@ const (
 	drainDuration   = time.Second
 	maxDrainShare   = 0.5
 	keyframeBacklog = 200 * time.Millisecond
-	// A layer resumes when resumeGain times its minimum fits, and at the earliest resumeDelay after a pause.
-	resumeGain  = 1.2
-	resumeDelay = 4 * time.Second
+	// A pause freezes the layer's viewers. So it takes a shortage that lasts pauseDelay, or leaves less than urgentShare
+	// of the minimums.
+	pauseDelay  = time.Second
+	urgentShare = 0.6
+	// A layer resumes when resumeGain times the minimums fit, and a delay after the pause. The delay doubles with each
+	// pause within trialDuration of a resumption.
+	resumeGain                     = 1.2
+	minResumeDelay, maxResumeDelay = 4 * time.Second, 32 * time.Second
+	trialDuration                  = 15 * time.Second
 	// The encoder gets a new target at most once per targetInterval, and only for a change by minTargetChange.
 	targetInterval  = 100 * time.Millisecond
 	minTargetChange = 0.05
@@ -44,10 +50,17 @@ type RateController struct {
 	ranges   []BitrateRange
 	onChange func(bitrates []int)
 	uplink   uplinkEstimator
+	// maxRate limits the growth of the estimate.
+	maxRate float64
 	// The first layerCount layers are sent. bitrates is what onChange has received last.
-	layerCount             int
-	bitrates               []int
-	updateTime, resumeTime time.Time
+	layerCount int
+	bitrates   []int
+	updateTime time.Time
+	// fitTime is when the layers last had room, and changeTime when layerCount last changed.
+	fitTime, changeTime time.Time
+	// resumeDelay is 0 until the first pause. resumeTime is its end.
+	resumeDelay time.Duration
+	resumeTime  time.Time
 }
 
 // NewRateController takes the layers, the smallest first. onChange receives a bitrate for each, which is 0 for a paused
@@ -81,7 +94,7 @@ func (c *RateController) recordFeedback(now time.Time, report uplinkReport) {
 		target += bitrate
 	}
 	if c.uplink.sendRate == 0 || c.uplink.sendRate >= minUsedShare*float64(target) {
-		maxRate = max(maxRateGain*c.sumRanges(len(c.ranges)).high, startRate)
+		maxRate = c.maxRate
 	}
 	c.uplink.recordReport(timedReport{report, now}, maxRate)
 }
@@ -105,20 +118,49 @@ func (c *RateController) updateTarget(now time.Time, backlogDelay time.Duration,
 		return
 	}
 	c.updateTime = now
-	available := c.uplink.rate * (1 - c.uplink.lossShare) * payloadShare
 	if audioBitrate > 0 {
-		available -= float64(audioBitrate + audioOverhead)
+		audioBitrate += audioOverhead
 	}
-	for c.layerCount > 1 && available < c.sumRanges(c.layerCount).low {
-		c.layerCount, c.resumeTime = c.layerCount-1, now.Add(resumeDelay)
-	}
-	for c.layerCount < len(c.ranges) && !now.Before(c.resumeTime) && available >= resumeGain*c.sumRanges(c.layerCount+1).low {
-		c.layerCount++
-	}
+	videoShare := (1 - c.uplink.lossShare) * payloadShare
+	available := c.uplink.rate*videoShare - float64(audioBitrate)
+	c.updateLayerCount(now, available)
+	c.maxRate = (c.computeUsefulBitrate(now) + float64(audioBitrate)) / videoShare
 	available *= 1 - computeDrainShare(c.uplink.getStandingDelay()+max(backlogDelay-keyframeBacklog, 0))
 	if bitrates := c.divideBitrate(available); !slices.EqualFunc(bitrates, c.bitrates, isSimilarBitrate) || c.hasReachedMax(bitrates) {
 		c.bitrates = bitrates
 		c.onChange(slices.Clone(bitrates))
+	}
+}
+
+// computeUsefulBitrate limits the estimate, because no feedback tests it beyond what is sent.
+func (c *RateController) computeUsefulBitrate(now time.Time) float64 {
+	bitrate := c.sumRanges(c.layerCount).high
+	switch {
+	case c.layerCount == len(c.ranges):
+		return maxRateGain * bitrate
+	case now.Before(c.resumeTime):
+		return bitrate / capacityShare
+	default:
+		return max(bitrate, resumeGain*c.sumRanges(c.layerCount+1).low) * (1 + minTargetChange)
+	}
+}
+
+func (c *RateController) updateLayerCount(now time.Time, available float64) {
+	switch minimum := c.sumRanges(c.layerCount).low; {
+	case available >= minimum || c.layerCount == 1:
+		c.fitTime = now
+		if c.layerCount < len(c.ranges) && !now.Before(c.resumeTime) && available >= resumeGain*c.sumRanges(c.layerCount+1).low {
+			c.layerCount, c.changeTime = c.layerCount+1, now
+		}
+	case available < urgentShare*minimum || now.Sub(c.fitTime) >= pauseDelay:
+		if now.Sub(c.changeTime) > trialDuration {
+			c.resumeDelay = 0
+		}
+		c.resumeDelay = min(max(2*c.resumeDelay, minResumeDelay), maxResumeDelay)
+		for c.layerCount > 1 && available < c.sumRanges(c.layerCount).low {
+			c.layerCount--
+		}
+		c.changeTime, c.resumeTime = now, now.Add(c.resumeDelay)
 	}
 }
 

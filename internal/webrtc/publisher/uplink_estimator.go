@@ -20,7 +20,7 @@ const (
 	minDelayChange = 30 * time.Millisecond
 	// capacityShare leaves room for keyframes.
 	capacityShare = 0.88
-	// The rate grows by these factors each second: on a new path, around the measured capacity, and elsewhere.
+	// The rate grows by these factors each second: before the first measurement, around the measured capacity, and elsewhere.
 	startGrowth, nearGrowth, farGrowth = 2, 1.04, 1.4
 	// shallowGrowth replaces farGrowth where only loss shows an excess, which costs frames.
 	shallowGrowth = 1.1
@@ -30,7 +30,9 @@ const (
 	lossInterval       = 400 * time.Millisecond
 	minLossPacketCount = 100
 	maxRandomLoss      = 0.09
-	lossWeight         = 0.4
+	// repairDuration is how long the repairs last after an overflow or a gap in the reports.
+	repairDuration = time.Second
+	lossWeight     = 0.4
 )
 
 // uplinkReport holds the totals at one feedback message.
@@ -63,16 +65,19 @@ const (
 // uplinkEstimator finds the rate that an uplink sustains without a queue.
 type uplinkEstimator struct {
 	rate float64
-	// capacity is the latest measurement, or 0 on a new path.
+	// capacity is the latest measurement, or 0 before the first.
 	capacity float64
 	state    uplinkState
 	// The current measurement of the capacity began at busyStart, and that of lossShare and sendRate at lossStart.
 	latest, busyStart, lossStart timedReport
 	lossShare, sendRate          float64
-	hasShallowBuffer             bool
+	// Until repairEndTime, losses and repairs belong to an outage or an earlier overflow.
+	repairEndTime    time.Time
+	hasShallowBuffer bool
 }
 
-func (e *uplinkEstimator) resetPath() { *e = uplinkEstimator{rate: e.rate} }
+// resetPath keeps the capacity, because a fast rise would compete with the repairs of the change.
+func (e *uplinkEstimator) resetPath() { *e = uplinkEstimator{rate: e.rate, capacity: e.capacity} }
 
 // recordReport raises the rate up to maxRate.
 func (e *uplinkEstimator) recordReport(report timedReport, maxRate float64) {
@@ -98,7 +103,12 @@ func (e *uplinkEstimator) recordReport(report timedReport, maxRate float64) {
 		}
 		e.state, e.busyStart, e.hasShallowBuffer = uplinkMeasured, report, false
 	}
-	if report.time.Sub(e.lossStart.time) >= lossInterval && report.sent.packetCount-e.lossStart.sent.packetCount >= minLossPacketCount {
+	if interval > stallDuration {
+		e.repairEndTime = report.time.Add(repairDuration)
+	}
+	if report.time.Before(e.repairEndTime) {
+		e.lossStart = report
+	} else if report.time.Sub(e.lossStart.time) >= lossInterval && report.sent.packetCount-e.lossStart.sent.packetCount >= minLossPacketCount {
 		e.measureLoss()
 	}
 }
@@ -113,7 +123,7 @@ func (e *uplinkEstimator) measureLoss() {
 	// A fade loses much in one interval, and an overflow in each.
 	e.lossShare += (min(lossShare, 2*maxRandomLoss) - e.lossShare) * lossWeight
 	if e.lossShare > maxRandomLoss && lossShare > maxRandomLoss {
-		e.hasShallowBuffer = true
+		e.hasShallowBuffer, e.repairEndTime = true, e.latest.time.Add(repairDuration)
 		e.recordCapacity(min(e.sendRate*(1-lossShare), e.rate))
 	}
 }

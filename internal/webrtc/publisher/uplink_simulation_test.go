@@ -69,7 +69,9 @@ type uplinkSimulation struct {
 	// bottleneck, if set, precedes pipe. routeDelay is added each way.
 	bottleneck *link.Bottleneck
 	routeDelay time.Duration
+	isBlocked  bool
 	bitrates   []int
+	pauseCount int
 	tracks     [media.TrackCount]phoneencoder.Track
 }
 
@@ -85,6 +87,11 @@ func newUplinkSimulation(t testing.TB, ranges []BitrateRange, isAdaptive bool, u
 	}
 	if isAdaptive {
 		options.RateController = NewRateController(ranges, func(bitrates []int) {
+			for index, previous := range s.bitrates {
+				if previous > 0 && bitrates[index] == 0 {
+					s.pauseCount++
+				}
+			}
 			s.bitrates = bitrates
 			for index, bitrate := range bitrates {
 				s.encoder.SetBitrate(index, bitrate)
@@ -132,7 +139,7 @@ func (s *uplinkSimulation) runFor(duration time.Duration) (startTime time.Time) 
 			side, direction := &s.sides[index], link.Direction(index)
 			side.endpoint.Poll(s.now, side.sender)
 			for _, datagram := range side.datagrams {
-				s.pipe.SendRouted(s.now, direction, struct{}{}, datagram, link.Route{Delay: s.routeDelay, Bottleneck: s.bottleneck})
+				s.pipe.SendRouted(s.now, direction, struct{}{}, datagram, link.Route{Blocked: s.isBlocked, Delay: s.routeDelay, Bottleneck: s.bottleneck})
 			}
 			side.datagrams = nil
 		}
@@ -181,7 +188,7 @@ func BenchmarkUplinks(b *testing.B) {
 					s := newUplinkSimulation(b, encoder.ranges, true, uplinks[name], 1+seed)
 					score := s.computeScore(s.runFor(2 * time.Minute))
 					for unit, value := range map[string]float64{
-						"kbps": score.kbps, "frozen-%": score.frozenPercent, "silent-%": score.silentPercent,
+						"x-pauses/min": float64(s.pauseCount) / 2, "kbps": score.kbps, "frozen-%": score.frozenPercent, "silent-%": score.silentPercent,
 						"video-p50-ms": 1000 * score.videoDelayP50.Seconds(), "video-p95-ms": 1000 * score.videoDelayP95.Seconds(),
 						"audio-p95-ms": 1000 * score.audioDelayP95.Seconds(),
 					} {
@@ -253,5 +260,32 @@ func TestFixedEncoderCatchesUpAfterADip(t *testing.T) {
 	video := &s.tracks[media.FirstVideoTrack]
 	if startTime := s.runFor(3 * time.Second); video.Since(startTime).GetDelay(1) > 400*millisecond {
 		t.Errorf("the delay after the dip is %v, expected at most 400 ms", video.Since(startTime).GetDelay(1))
+	}
+}
+
+func TestShortOutageIsNoCongestion(t *testing.T) {
+	for seed := range uint64(4) {
+		s := newUplinkSimulation(t, threeLayers, true, uplinks["cell_good"], seed)
+		s.runFor(10*time.Second + time.Duration(seed)*500*millisecond)
+		s.isBlocked = true
+		startTime := s.runFor(350 * millisecond)
+		s.isBlocked = false
+		for range 6 {
+			if s.runFor(time.Second); s.bitrates[2] == 0 {
+				t.Errorf("seed %d: bitrates = %v, expected all layers", seed, s.bitrates)
+			}
+		}
+		if duration := s.tracks[media.FirstVideoTrack].Since(startTime.Add(-time.Second)).MeasureFreezes(800 * millisecond); duration > 0 {
+			t.Errorf("seed %d: the first layer lacks %v, expected each frame within 800 ms", seed, duration)
+		}
+	}
+}
+
+// The estimate must not grow untested while the larger layers are paused, or their return floods the link.
+func TestFailedResumptionsKeepTheSoundLive(t *testing.T) {
+	s := newUplinkSimulation(t, threeLayers, true, uplinks["cell_edge"], 1)
+	s.runFor(2 * time.Minute)
+	if delay := s.tracks[media.AudioTrack].GetDelay(1); delay > 1500*millisecond || s.pauseCount < 2 || s.pauseCount > 8 {
+		t.Errorf("the audio took up to %v with %d pauses, expected 1.5 s and 2 to 8", delay, s.pauseCount)
 	}
 }

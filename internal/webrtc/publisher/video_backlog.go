@@ -8,8 +8,8 @@ import (
 	"github.com/liverelay/liverelay/internal/support/deque"
 )
 
-// maxBacklogDelay is the wait after which a frame would miss the default buffer of a viewer anyway.
-const maxBacklogDelay = 700 * time.Millisecond
+// maxBacklogDelay lets the backlog of a keyframe and a short outage drain, which costs viewers less than a discard.
+const maxBacklogDelay = time.Second
 
 // videoBacklog holds the frames of one adaptive layer that wait for the pacer. Audio never waits.
 type videoBacklog struct {
