@@ -61,7 +61,7 @@ and halves it every 30 s. An attempt that has timed out must continue for that, 
 1. **Repeat the run, with counters sampled every second,** and once without faults. Nothing here shows that the fleet now recovers. Before that, real processes behind a shared packet limit would test the loops together.
 2. **Delays above 1 s.** Route links need the backoff above. A media link closes after 1 s of silence, with all its subscriptions, and each feed reopens one at once, outside the budget. Hellos and subscribe records repeat every 50 ms without backoff, a packet each.
    Pings above 500 ms give no evidence of lateness at all. These timeouts should follow a measured round trip.
-3. **Hosts** leave an origin after 1 s, however often that has not helped. The timeout should double with each such session. Each reconnection also probes all its gateway URLs over TLS, which were 125 in this run. That is unbounded in the Go publisher, and we did not check `web/`. We do not know how the 95,000 reconnections divide between this, evictions and the faults.
+3. **Hosts** leave an origin after 1 s, however often that has not helped. The timeout should double with each such session. Each reconnection also probes all its gateway URLs over TLS, which were 125 in this run. That is unbounded in the Go publisher, and we did not check `web/`. We do not know how the 95,000 reconnections divide between this, evictions and the faults. [Both are changed since](phone-publisher.md#timeouts-and-probes), without a run at this size.
 4. **Viewers** made 445,000 moves, and relays sent 4.2 million redirects. A move from a cut-off relay makes the next relay pull the show, also when its origin is the late one. The SDK's silence timeout of at most 0.5 s is fixed too.
 5. **Transit requests** go to all peers of all third regions, which is 24 calls with ten regions of three peers, for one unit of the search budget. Each detour is a further copy from an origin that may be the overloaded machine.
 6. **The steady packet rate,** which decides the margin on such machines. An active link sends at least 20 packets a second each way, whatever it carries, and relays held 58,000 links, idle ones included.
