@@ -170,6 +170,8 @@ export class GatewayList {
         outcome = response;
         for (const [key, time] of failureTimes) this.#failureTimes.set(key, Math.max(time, this.#failureTimes.get(key) ?? 0));
         for (const other of this.#gateways) if (probes?.isLost(other)) this.#failureTimes.set(other, performance.now());
+        // The next request must not wait for the gateways that the sample has passed over.
+        for (const other of order.slice(0, order.indexOf(gateway))) if (probes && !probes.hasProbed(other)) this.#failureTimes.set(other, performance.now());
         for (const key of [gateway, gateway.region ?? ""]) this.#failureTimes.delete(key);
       };
       const handleError = (error: unknown) => {

@@ -174,6 +174,10 @@ export class GatewayList {
                 for (const other of __classPrivateFieldGet(this, _GatewayList_gateways, "f"))
                     if (probes === null || probes === void 0 ? void 0 : probes.isLost(other))
                         __classPrivateFieldGet(this, _GatewayList_failureTimes, "f").set(other, performance.now());
+                // The next request must not wait for the gateways that the sample has passed over.
+                for (const other of order.slice(0, order.indexOf(gateway)))
+                    if (probes && !probes.hasProbed(other))
+                        __classPrivateFieldGet(this, _GatewayList_failureTimes, "f").set(other, performance.now());
                 for (const key of [gateway, (_b = gateway.region) !== null && _b !== void 0 ? _b : ""])
                     __classPrivateFieldGet(this, _GatewayList_failureTimes, "f").delete(key);
             };
