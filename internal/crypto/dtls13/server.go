@@ -14,7 +14,7 @@ import (
 )
 
 // MaxBatchSize is the most offers for one call of Server.Accept.
-const MaxBatchSize = x25519batch.LaneCount
+const MaxBatchSize = x25519batch.MaxBatchSize
 
 var (
 	// ErrBadBinder means that the ClientHello was not made with the expected PSK.

@@ -2,6 +2,6 @@
 
 package x25519batch
 
-const hasLanes = false
+var laneCount = 0
 
-func multiplyLanes(*[LaneCount]product) {}
+func multiplyLanes([]product) {}

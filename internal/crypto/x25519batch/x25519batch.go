@@ -1,15 +1,17 @@
-// Package x25519batch answers several X25519 key exchanges (RFC 7748) at once. With AVX-512 IFMA, eight multiplications
-// take 1.6 times as long as one does in circl, which all other processors use. See journal/join-cost.md.
+// Package x25519batch answers several X25519 key exchanges (RFC 7748) at once: eight with AVX-512 IFMA, and four with
+// AVX2. A batch takes about 1.6 times as long as one multiplication in circl, which other processors use.
+// See journal/join-cost.md.
 package x25519batch
 
 import (
 	"crypto/rand"
+	"slices"
 
 	"github.com/cloudflare/circl/dh/x25519"
 )
 
-// LaneCount is the number of exchanges in a full batch.
-const LaneCount = 8
+// MaxBatchSize is the most exchanges that share their work.
+const MaxBatchSize = 8
 
 // Key is a scalar or a u-coordinate.
 type Key = x25519.Key
@@ -27,13 +29,13 @@ type product struct{ scalar, point, result Key }
 // Responder uses each of its keys for one exchange. The zero value is ready. It is not safe for concurrent use.
 type Responder struct {
 	// unusedKeys are products of the base point, from the lanes that earlier batches left free.
-	unusedKeys  [2 * LaneCount]product
+	unusedKeys  [2 * MaxBatchSize]product
 	unusedCount int
 }
 
-// Respond sets the results of up to LaneCount exchanges.
+// Respond sets the results of exchanges.
 func (r *Responder) Respond(exchanges []Exchange) {
-	if !hasLanes {
+	if laneCount == 0 {
 		for index := range exchanges {
 			exchange, private := &exchanges[index], generateScalar()
 			x25519.KeyGen(&exchange.Public, &private)
@@ -41,7 +43,13 @@ func (r *Responder) Respond(exchanges []Exchange) {
 		}
 		return
 	}
-	var lanes [LaneCount]product
+	for batch := range slices.Chunk(exchanges, laneCount) {
+		r.respondInLanes(batch)
+	}
+}
+
+func (r *Responder) respondInLanes(exchanges []Exchange) {
+	var lanes [MaxBatchSize]product
 	if r.unusedCount < len(exchanges) {
 		r.multiplyAndRefill(&lanes, 0)
 	}
@@ -53,7 +61,7 @@ func (r *Responder) Respond(exchanges []Exchange) {
 	}
 	if len(exchanges) == 1 {
 		x25519.Shared(&lanes[0].result, &lanes[0].scalar, &lanes[0].point)
-	} else if len(exchanges) > 1 {
+	} else {
 		r.multiplyAndRefill(&lanes, len(exchanges))
 	}
 	for index := range exchanges {
@@ -62,12 +70,12 @@ func (r *Responder) Respond(exchanges []Exchange) {
 }
 
 // multiplyAndRefill computes the first usedCount lanes, and generates keys in the others.
-func (r *Responder) multiplyAndRefill(lanes *[LaneCount]product, usedCount int) {
-	newKeys := lanes[usedCount:min(LaneCount, usedCount+len(r.unusedKeys)-r.unusedCount)]
+func (r *Responder) multiplyAndRefill(lanes *[MaxBatchSize]product, usedCount int) {
+	newKeys := lanes[usedCount:min(laneCount, usedCount+len(r.unusedKeys)-r.unusedCount)]
 	for index := range newKeys {
 		newKeys[index] = product{scalar: generateScalar(), point: Key{9}}
 	}
-	multiplyLanes(lanes)
+	multiplyLanes(lanes[:usedCount+len(newKeys)])
 	r.unusedCount += copy(r.unusedKeys[r.unusedCount:], newKeys)
 }
 

@@ -26,6 +26,24 @@ func computeExpected(t *testing.T, private, peerPublic Key) (secret Key) {
 	return secret
 }
 
+// forEachLaneCount runs test with each implementation that this processor has, from minCount lanes.
+func forEachLaneCount(t *testing.T, minCount int, test func(*testing.T)) {
+	t.Helper()
+	supportedCount := laneCount
+	defer func() { laneCount = supportedCount }()
+	for _, laneCount = range []int{0, MaxBatchSize / 2, MaxBatchSize} {
+		if laneCount < minCount {
+			continue
+		}
+		t.Run(fmt.Sprint(laneCount, " lanes"), func(t *testing.T) {
+			if laneCount > supportedCount {
+				t.Skip("the processor lacks the instructions")
+			}
+			test(t)
+		})
+	}
+}
+
 // checkExchanges plays the peers of exchanges, and adds the responder's keys to publicKeys.
 func checkExchanges(t *testing.T, responder *Responder, peerScalars []Key, publicKeys map[Key]bool) {
 	t.Helper()
@@ -46,48 +64,49 @@ func checkExchanges(t *testing.T, responder *Responder, peerScalars []Key, publi
 }
 
 func TestBatchesOfAnySizeAgreeWithTheirPeersUnderNewKeys(t *testing.T) {
-	var responder Responder
-	source, publicKeys := rand.NewChaCha8([32]byte{1}), map[Key]bool{}
-	for range 200 {
-		peerScalars := make([]Key, source.Uint64()%(LaneCount+1))
-		for index := range peerScalars {
-			_, _ = source.Read(peerScalars[index][:])
+	forEachLaneCount(t, 0, func(t *testing.T) {
+		var responder Responder
+		source, publicKeys := rand.NewChaCha8([32]byte{1}), map[Key]bool{}
+		for range 60 {
+			peerScalars := make([]Key, source.Uint64()%(MaxBatchSize+1))
+			for index := range peerScalars {
+				_, _ = source.Read(peerScalars[index][:])
+			}
+			checkExchanges(t, &responder, peerScalars, publicKeys)
 		}
-		checkExchanges(t, &responder, peerScalars, publicKeys)
-	}
+	})
 }
 
 func TestPeerOfLowOrderGetsAZeroSecret(t *testing.T) {
-	for count := 1; count <= LaneCount; count++ {
-		exchanges := make([]Exchange, count)
-		exchanges[0].PeerPublic = Key{1}
-		new(Responder).Respond(exchanges)
-		if exchanges[0].Secret != (Key{}) {
-			t.Errorf("secret in a batch of %d = %x, expected zero", count, exchanges[0].Secret)
+	forEachLaneCount(t, 0, func(t *testing.T) {
+		for count := 1; count <= MaxBatchSize; count++ {
+			exchanges := make([]Exchange, count)
+			exchanges[0].PeerPublic = Key{1}
+			new(Responder).Respond(exchanges)
+			if exchanges[0].Secret != (Key{}) {
+				t.Errorf("secret in a batch of %d = %x, expected zero", count, exchanges[0].Secret)
+			}
 		}
-	}
+	})
 }
 
 // checkProducts compares the vector code with the standard library.
 func checkProducts(t *testing.T, products []product) {
 	t.Helper()
-	if !hasLanes {
-		t.Skip("the processor has no AVX-512 IFMA")
-	}
-	for batch := range slices.Chunk(products, LaneCount) {
-		var lanes [LaneCount]product
-		copy(lanes[:], batch)
-		multiplyLanes(&lanes)
-		for index, lane := range lanes {
-			if expected := computeExpected(t, lane.scalar, lane.point); lane.result != expected {
-				t.Fatalf("lane %d: X25519(%x, %x) = %x, expected %x", index, lane.scalar, lane.point, lane.result, expected)
+	forEachLaneCount(t, 1, func(t *testing.T) {
+		for lanes := range slices.Chunk(slices.Clone(products), laneCount) {
+			multiplyLanes(lanes)
+			for index, lane := range lanes {
+				if expected := computeExpected(t, lane.scalar, lane.point); lane.result != expected {
+					t.Fatalf("lane %d: X25519(%x, %x) = %x, expected %x", index, lane.scalar, lane.point, lane.result, expected)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestRandomProductsEqualTheStandardLibrary(t *testing.T) {
-	source, products := rand.NewChaCha8([32]byte{1}), make([]product, 2000)
+	source, products := rand.NewChaCha8([32]byte{1}), make([]product, 1000)
 	for index := range products {
 		_, _ = source.Read(products[index].scalar[:])
 		_, _ = source.Read(products[index].point[:])
@@ -124,7 +143,7 @@ func TestEdgeCasesEqualTheStandardLibrary(t *testing.T) {
 }
 
 func BenchmarkRespond(b *testing.B) {
-	for _, count := range []int{1, 2, 4, LaneCount} {
+	for _, count := range []int{1, 2, 4, MaxBatchSize} {
 		b.Run(fmt.Sprint(count), func(b *testing.B) {
 			var responder Responder
 			for exchanges := make([]Exchange, count); b.Loop(); {

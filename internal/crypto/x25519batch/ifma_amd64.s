@@ -2,8 +2,11 @@
 
 #include "go_asm.h"
 #include "textflag.h"
+#include "ladder_step.h"
 
 // No branch or address depends on a key. The macros take elements as memory operands, and a result may be an input.
+//
+// An element has 5 limbs of 8 lanes, each below 2^51 + 2^15.
 //
 // Z0 to Z4 hold the limbs of a left factor. Z5 to Z14 hold the columns of a product's low halves, and Z15 to Z24 those
 // of its high halves. IFMA splits a product at bit 52, so a high half counts twice in the next column. Each half is
@@ -111,21 +114,8 @@
 	SWAP_LIMB(first, second); SWAP_LIMB(64+first, 64+second); SWAP_LIMB(128+first, 128+second); \
 	SWAP_LIMB(192+first, 192+second); SWAP_LIMB(256+first, 256+second)
 
-#define U_1 ladderState_x1(DI)
-#define X_2 ladderState_x2(DI)
-#define Z_2 ladderState_z2(DI)
-#define X_3 ladderState_x3(DI)
-#define Z_3 ladderState_z3(DI)
-#define T_A ladderState_a(DI)
-#define T_B ladderState_b(DI)
-#define T_C ladderState_c(DI)
-#define T_D ladderState_d(DI)
-#define T_AA ladderState_aa(DI)
-#define T_BB ladderState_bb(DI)
-#define T_E ladderState_e(DI)
-
-// func runLadder(state *ladderState, swapMasks *[256]byte)
-TEXT ·runLadder(SB), NOSPLIT, $0-16
+// func runLadderIFMA(state *ladderState, swapMasks *[256]byte)
+TEXT ·runLadderIFMA(SB), NOSPLIT, $0-16
 	MOVQ state+0(FP), DI
 	MOVQ swapMasks+8(FP), SI
 	LOAD_CONSTANTS
@@ -136,32 +126,14 @@ TEXT ·runLadder(SB), NOSPLIT, $0-16
 
 step:
 	KMOVB (SI)(CX*1), K1
-	SWAP(X_2, X_3)
-	SWAP(Z_2, Z_3)
-	ADD(T_A, X_2, Z_2)
-	SUBTRACT(T_B, X_2, Z_2)
-	ADD(T_C, X_3, Z_3)
-	SUBTRACT(T_D, X_3, Z_3)
-	SQUARE(T_AA, T_A)
-	SQUARE(T_BB, T_B)
-	MULTIPLY(T_D, T_D, T_A)
-	MULTIPLY(T_C, T_C, T_B)
-	SUBTRACT(T_E, T_AA, T_BB)
-	MULTIPLY(X_2, T_AA, T_BB)
-	ADD(T_A, T_D, T_C)
-	SUBTRACT(T_B, T_D, T_C)
-	ADD_A24_TIMES(Z_2, T_AA, T_E)
-	SQUARE(T_B, T_B)
-	SQUARE(X_3, T_A)
-	MULTIPLY(Z_2, Z_2, T_E)
-	MULTIPLY(Z_3, T_B, U_1)
+	LADDER_STEP
 	DECQ CX
 	JGE  step
 	VZEROUPPER
 	RET
 
-// func multiplyElements(result, left, right *element)
-TEXT ·multiplyElements(SB), NOSPLIT, $0-24
+// func multiplyElementsIFMA(result, left, right *element)
+TEXT ·multiplyElementsIFMA(SB), NOSPLIT, $0-24
 	MOVQ result+0(FP), DI
 	MOVQ left+8(FP), SI
 	MOVQ right+16(FP), DX
@@ -170,8 +142,8 @@ TEXT ·multiplyElements(SB), NOSPLIT, $0-24
 	VZEROUPPER
 	RET
 
-// func squareElement(result, value *element, count int)
-TEXT ·squareElement(SB), NOSPLIT, $0-24
+// func squareElementIFMA(result, value *element, count int)
+TEXT ·squareElementIFMA(SB), NOSPLIT, $0-24
 	MOVQ result+0(FP), DI
 	MOVQ value+8(FP), SI
 	MOVQ count+16(FP), CX
