@@ -1,12 +1,14 @@
 package auth
 
 import (
+	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
 	"math"
-	"slices"
 
 	"golang.org/x/crypto/chacha20poly1305"
+
+	"github.com/liverelay/liverelay/internal/crypto/mac"
 )
 
 // A ticket's binding is the end of its nonce, the only field that an older release does not interpret. It holds
@@ -19,19 +21,22 @@ const (
 	ticketBindingOffset = chacha20poly1305.NonceSizeX - ticketBindingSize
 )
 
-func (k *ticketKey) computeBindingMask(nonce, plaintext []byte) []byte {
-	return computeHMAC(k.bindingKey, slices.Concat(nonce[:ticketBindingOffset], plaintext))
+func (k *ticketKey) computeBindingMask(nonce, plaintext []byte) [sha256.Size]byte {
+	input := append(append(make([]byte, 0, 4*sha256.BlockSize), nonce[:ticketBindingOffset]...), plaintext...)
+	return mac.SumSHA256([mac.KeySize]byte(k.bindingKey), input)
 }
 
 func (k *ticketKey) writeBinding(nonce, plaintext []byte, identity Identity) {
 	binding := binary.BigEndian.AppendUint32([]byte(ticketBindingMarker), uint32(min(identity.ExpiresAt, math.MaxUint32)))
-	subtle.XORBytes(nonce[ticketBindingOffset:], append(binding, identity.SigningKey[:]...), k.computeBindingMask(nonce, plaintext))
+	mask := k.computeBindingMask(nonce, plaintext)
+	subtle.XORBytes(nonce[ticketBindingOffset:], append(binding, identity.SigningKey[:]...), mask[:])
 }
 
 // readBinding returns zero values for the ticket of an older release.
 func (k *ticketKey) readBinding(nonce, plaintext []byte) (expiresAt int64, signingKey KeyFingerprint) {
 	var binding [ticketBindingSize]byte
-	subtle.XORBytes(binding[:], nonce[ticketBindingOffset:], k.computeBindingMask(nonce, plaintext))
+	mask := k.computeBindingMask(nonce, plaintext)
+	subtle.XORBytes(binding[:], nonce[ticketBindingOffset:], mask[:])
 	if string(binding[:4]) != ticketBindingMarker {
 		return 0, KeyFingerprint{}
 	}

@@ -222,7 +222,8 @@ func (d *decision) drawRelay(state availability.State, picked []*membership.Memb
 
 func (d *decision) drawMatchingRelay(matches func(*membership.Member) bool) *membership.Member {
 	relays := d.view.relays
-	if len(relays) == 0 {
+	// In a small region, most calls have no match, and the draws would be most of a refusal's work.
+	if len(relays) <= smallRegionSize && !slices.ContainsFunc(relays, matches) {
 		return nil
 	}
 	totalSpare := max(1, d.view.cumulativeSpare[len(relays)-1])

@@ -8,10 +8,20 @@ import (
 	"github.com/liverelay/liverelay/internal/relay/shard"
 )
 
+// finishingCheck is the check that has finished a connection's handshake. The SDK sends it twice. Answering the first
+// copy twice and ignoring the second takes one Grant and one send, and also gives two answers if one copy is lost.
+type finishingCheck struct {
+	transaction control.TransactionID
+	time        time.Time
+}
+
 // handleRequest authenticates a check or a restart, and passes it on.
 func (c *connection) handleRequest(now time.Time, request inboundRequest) {
 	if request.Counter < c.binding.counter || c.handshake.state == handshakeQueued {
 		c.handler.shard.CountDrop(shard.DropReplay)
+		return
+	}
+	if request.Transaction == c.finishingCheck.transaction && now.Sub(c.finishingCheck.time) < maxCopyDelay {
 		return
 	}
 	key, isAuthentic := c.binding.verifyRequest(request, c.session.Identity.TokenHash)
@@ -63,6 +73,7 @@ func (c *connection) handleCheck(now time.Time, request inboundRequest, key cont
 	if pathError != nil && c.session.state == sessionUnauthorized {
 		return pathError
 	}
+	wasFinished := c.handshake.state == handshakeFinished
 	update, isFresh, err := c.readRecords(now, request.DTLS)
 	lacksFinished := c.session.isOpen() && !c.dtls.IsEstablished()
 	if pathError == nil && !lacksFinished {
@@ -107,7 +118,13 @@ func (c *connection) handleCheck(now time.Time, request inboundRequest, key cont
 	case c.session.State() == shard.StateSilent: // Only a fresh check regains the slot.
 		c.handler.shard.CountDrop(shard.DropReplay)
 	default:
+		if !wasFinished {
+			c.finishingCheck = finishingCheck{request.Transaction, now}
+		}
 		c.session.provideTickets(request.Transaction, c.sendGrant)
+		if !wasFinished && c.handshake.kind == handshakeJoin {
+			c.pollMedia(now) // A short packet, such as the live edge, shares the Grant's send.
+		}
 		c.session.RequestPoll()
 	}
 	return nil
@@ -151,7 +168,7 @@ func (c *connection) sendGrant(transaction control.TransactionID, tickets contro
 		Session: viewer.ID, Epoch: viewer.Epoch, Tickets: tickets, AddressProof: c.path.issueProof(),
 		RelayAddresses: c.handler.server.grantedAddresses,
 	}
-	c.path.sendResponse(&c.binding.key, &control.Response{
+	response := &control.Response{
 		Transaction:       transaction,
 		Connection:        c.path.connectionID,
 		Alternates:        c.handler.server.group.Admission.PickAlternates(viewer.Show, transaction[:]),
@@ -159,5 +176,9 @@ func (c *connection) sendGrant(transaction control.TransactionID, tickets contro
 		WallTime:          c.handler.server.group.Cascade.GetRegionTime(),
 		RegionViewerCount: c.handler.server.group.Cascade.Balancer().GetRegionViewerCount(),
 		DTLS:              c.dtls.AppendRecord(c.dtls.AppendAck(nil), grant.Encode()),
-	})
+	}
+	c.path.sendResponse(&c.binding.key, response)
+	if transaction == c.finishingCheck.transaction {
+		c.path.sendResponse(&c.binding.key, response)
+	}
 }

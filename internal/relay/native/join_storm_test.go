@@ -1,6 +1,7 @@
 package native
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -31,6 +32,28 @@ func TestPassWithoutEarlyMediaStandsForTheSignature(t *testing.T) {
 	v.token = v.token[:strings.LastIndexByte(v.token, '.')] + ".AAAA"
 	v.acceptFlight(v.send(v.buildPassJoin()))
 	v.acceptGrant(v.send(v.buildHello()))
+}
+
+func TestFinishingCheckGetsTwoAnswersAndItsEarlyCopyNone(t *testing.T) {
+	h := newHarness(t, 1)
+	v := h.newViewer()
+	v.acceptFlight(v.send(v.buildJoin()))
+	countAnswers := func(datagram []byte) (count int) {
+		h.takeOutput(v.path)
+		v.send(datagram)
+		for _, sent := range h.output.sent[v.path] {
+			if control.IsControl(sent) {
+				count++
+			}
+		}
+		return count
+	}
+	hello := v.buildHello()
+	counts := []int{countAnswers(hello), countAnswers(hello), countAnswers(v.buildUpdate(control.Update{}))}
+	h.advanceTime(maxCopyDelay)
+	if counts = append(counts, countAnswers(hello)); !slices.Equal(counts, []int{2, 0, 1, 2}) {
+		t.Errorf("answers to the Hello, its copy, another check and a later copy = %v, expected [2 0 1 2]", counts)
+	}
 }
 
 func TestOnlyTheCopyOfALeaveGetsNoAnswer(t *testing.T) {
