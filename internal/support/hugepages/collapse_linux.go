@@ -28,7 +28,7 @@ const (
 	pauseFactor = 20
 )
 
-// CollapseMemory collapses the process's resident heap every few seconds, until ctx ends. It does that only where the
+// CollapseMemory collapses the process's code and resident heap every few seconds, until ctx ends. It does that only where the
 // kernel's setting is "madvise": "always" needs no help, and "never" is the operator's choice.
 //
 // MADV_HUGEPAGE is no alternative: a page fault of any thread could then wait for the kernel's memory compaction.
@@ -50,7 +50,7 @@ func collapseRanges(ctx context.Context, size uintptr) {
 	var busyTime time.Duration
 	for _, start := range listResidentRanges(size) {
 		startTime := time.Now()
-		// This fails before Linux 6.1, and without a free huge page. The range then keeps its small pages.
+		// This fails before Linux 6.1, without a free huge page, and for code on some file systems. The small pages then stay.
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, size, unix.MADV_COLLAPSE)
 		if busyTime += time.Since(startTime); busyTime >= maxBusyTime {
 			if isRunning := periodic.Sleep(ctx, pauseFactor*busyTime); !isRunning {
@@ -67,7 +67,8 @@ func readSetting(name string) string {
 	return strings.TrimSpace(string(value))
 }
 
-// listResidentRanges returns the start of each aligned range of size bytes that is anonymous and almost all resident.
+// listResidentRanges returns the start of each aligned range of size bytes that is almost all resident, in code
+// or anonymous memory.
 func listResidentRanges(size uintptr) (starts []uintptr) {
 	process, err := procfs.Self()
 	if err != nil {
@@ -76,7 +77,7 @@ func listResidentRanges(size uintptr) (starts []uintptr) {
 	mappings, _ := process.ProcMaps()
 	residency := make([]byte, int(size)/os.Getpagesize())
 	for _, mapping := range mappings {
-		if mapping.Inode != 0 || !mapping.Perms.Write || !mapping.Perms.Private {
+		if isData := mapping.Inode == 0 && mapping.Perms.Write && mapping.Perms.Private; !isData && !mapping.Perms.Execute {
 			continue
 		}
 		for start := (mapping.StartAddr + size - 1) / size * size; start+size <= mapping.EndAddr; start += size {
