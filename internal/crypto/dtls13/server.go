@@ -53,20 +53,14 @@ type Server struct {
 	// signer has the key of certificate.
 	certificate *tls.Certificate
 	signer      *p256sign.Signer
-	// These are reused for each flight.
-	schedule              keySchedule
-	serverHello, messages []byte
+	// These are reused for each batch.
+	flights    [MaxBatchSize]flightBuilder
+	signatures [MaxBatchSize]p256sign.Message
 }
 
 // Accept answers up to MaxBatchSize offers, which costs less than answering each alone. The leaf of certificate
 // authenticates those without a PSK. It checks a binder before any public-key work for its offer.
 func (s *Server) Accept(certificate *tls.Certificate, offers ...*Offer) {
-	type validOffer struct {
-		*Offer
-		body        []byte
-		earlySecret digest
-	}
-	validOffers := make([]validOffer, 0, MaxBatchSize)
 	exchanges := make([]x25519batch.Exchange, 0, MaxBatchSize)
 	for _, offer := range offers {
 		hello, err := parseClientHello(offer.ClientHello)
@@ -78,19 +72,32 @@ func (s *Server) Accept(certificate *tls.Certificate, offers ...*Offer) {
 			err = errors.Join(hello.checkSignatureAlgorithms(), s.setCertificate(certificate))
 		}
 		if offer.Err = err; err == nil {
-			validOffers = append(validOffers, validOffer{offer, hello.body, earlySecret})
+			flight := &s.flights[len(exchanges)]
+			flight.offer, flight.clientHello, flight.earlySecret = offer, hello.body, earlySecret
 			exchanges = append(exchanges, x25519batch.Exchange{PeerPublic: x25519batch.Key(hello.share)})
 		}
 	}
 	s.responder.Respond(exchanges)
-	for index, offer := range validOffers {
-		s.serverHello = appendServerHello(s.serverHello[:0], exchanges[index].Public[:], offer.PSK != nil)
-		if offer.Err = s.schedule.start(&offer.earlySecret, exchanges[index].Secret, offer.body, s.serverHello); offer.Err == nil {
-			offer.ServerFlight = s.buildFlight(offer.PSK == nil)
-			offer.Conn = s.schedule.makeConn(false)
+
+	signers := make([]*flightBuilder, 0, MaxBatchSize)
+	for index := range exchanges {
+		flight := &s.flights[index]
+		if flight.offer.Err = flight.start(&exchanges[index]); flight.offer.Err == nil && flight.offer.PSK == nil {
+			flight.addCertificate(certificate.Certificate[0])
+			// The nonce is deterministic. This hash covers the server's random, so no input repeats.
+			s.signatures[len(signers)].Hash = flight.schedule.getSignedHash()
+			signers = append(signers, flight)
 		}
 	}
-	s.schedule = keySchedule{transcript: s.schedule.transcript}
+	if len(signers) > 0 {
+		s.signer.Sign(s.signatures[:len(signers)])
+	}
+	for index, flight := range signers {
+		flight.addSignature(s.signatures[index].Signature)
+	}
+	for index := range exchanges {
+		s.flights[index].finish()
+	}
 }
 
 // AcceptFull answers one ClientHello without a PSK.
@@ -177,43 +184,4 @@ func (h *clientHello) verifyBinder(earlySecret *digest) bool {
 	expected := computeBinder(earlySecret, h.body, len(data))
 	return data.ReadUint16LengthPrefixed(&binders) && data.Empty() && binders.ReadUint8LengthPrefixed(&binder) &&
 		hmac.Equal(binder, expected[:])
-}
-
-// buildFlight continues the schedule that has started with serverHello, up to the server's Finished.
-func (s *Server) buildFlight(hasCertificate bool) []byte {
-	s.messages = s.messages[:0]
-	var sequence uint16
-	addMessage := func(messageType uint8, body []byte) {
-		sequence++
-		s.messages = appendMessage(s.messages, messageType, sequence, body)
-		s.schedule.addMessage(messageType, s.messages[len(s.messages)-len(body):])
-	}
-	var scratch [512]byte
-	addMessage(typeEncryptedExtensions, appendUseSRTP(appendUint16s(scratch[:0], uint16(4+len(useSRTPData)))))
-	if hasCertificate {
-		// The request context and the entry's extension list are empty.
-		leaf := s.certificate.Certificate[0]
-		body := appendUint24(appendUint24(append(scratch[:0], 0), 3+len(leaf)+2), len(leaf))
-		addMessage(typeCertificate, append(append(body, leaf...), 0, 0))
-		// The nonce is deterministic. The signed hash covers the server's random, so no input repeats.
-		signature := s.signer.AppendSignature(make([]byte, 0, p256sign.MaxSignatureSize), s.schedule.getSignedHash())
-		addMessage(typeCertificateVerify, append(appendUint16s(scratch[:0], signatureECDSAP256, uint16(len(signature))), signature...))
-	}
-	finished := computeFinished(&s.schedule.serverSecret, s.schedule.getHash())
-	addMessage(typeFinished, finished[:])
-
-	flight := make([]byte, 0, plaintextHeaderSize+messageHeaderSize+len(s.serverHello)+RecordOverhead+len(s.messages))
-	keys := deriveTrafficKeys(&s.schedule.serverSecret, epochHandshake)
-	return keys.sealRecord(appendPlaintextRecord(flight, typeServerHello, s.serverHello), contentHandshake, s.messages)
-}
-
-func appendServerHello(dst, share []byte, usePSK bool) []byte {
-	extensions := appendUint16s(make([]byte, 0, 64), extensionSupportedVersions, 2, versionDTLS13,
-		extensionKeyShare, 4+shareSize, groupX25519, shareSize)
-	extensions = append(extensions, share...)
-	if usePSK {
-		extensions = appendUint16s(extensions, extensionPreSharedKey, 2, 0)
-	}
-	dst = append(appendUint16s(appendHelloPrefix(dst), suiteAES128GCM), 0)
-	return append(appendUint16s(dst, uint16(len(extensions))), extensions...)
 }

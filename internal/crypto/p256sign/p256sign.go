@@ -1,6 +1,6 @@
 // Package p256sign makes the deterministic ECDSA signatures of RFC 6979 for P-256 and SHA-256. They equal those of
-// crypto/ecdsa and take two thirds of its time, mostly because the nonce is inverted under a blinding factor and not by an
-// exponentiation. nistec and bigmod are the standard library's own constant-time code. See journal/join-cost.md.
+// crypto/ecdsa and take two thirds of its time, mostly because a batch of nonces shares one inversion under a blinding factor.
+// nistec and bigmod are the standard library's own constant-time code. See journal/join-cost.md.
 package p256sign
 
 import (
@@ -10,6 +10,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"math/big"
+	"slices"
 
 	"filippo.io/bigmod"
 	"filippo.io/nistec"
@@ -19,8 +20,6 @@ import (
 
 const (
 	scalarSize = 32
-	// MaxSignatureSize is that of a DER sequence of two integers, each with a leading zero.
-	MaxSignatureSize = 2 + 2*(3+scalarSize)
 
 	tagInteger, tagSequence = 0x02, 0x30
 )
@@ -32,10 +31,25 @@ var (
 	errCurve = errors.New("p256sign: the key's curve is not P-256")
 )
 
-// Signer holds a private key. It is safe for concurrent use.
+// Signer holds a private key. It is not safe for concurrent use.
 type Signer struct {
 	scalar  *bigmod.Nat
 	encoded []byte
+	// terms is reused for each batch.
+	terms []signatureTerms
+}
+
+// signatureTerms are the parts of s = numerator / nonce.
+type signatureTerms struct {
+	r                [scalarSize]byte
+	numerator, nonce bigmod.Nat
+}
+
+// Message is a SHA-256 hash with its signature.
+type Message struct {
+	Hash [scalarSize]byte
+	// Signature is in ASN.1. Sign reuses its memory.
+	Signature []byte
 }
 
 // NewSigner returns the Signer for key.
@@ -51,24 +65,52 @@ func NewSigner(key *ecdsa.PrivateKey) (*Signer, error) {
 	return &Signer{scalar: scalar, encoded: encoded}, err
 }
 
-// AppendSignature appends the ASN.1 signature of a SHA-256 hash.
-func (s *Signer) AppendSignature(dst []byte, hash [scalarSize]byte) []byte {
+// Sign sets the Signature of each of messages.
+func (s *Signer) Sign(messages []Message) {
+	if len(messages) == 0 {
+		return
+	}
+	s.terms = slices.Grow(s.terms[:0], len(messages))[:len(messages)]
+	// This is Montgomery's batch inversion. product has a random factor and the nonces so far. The variable-time
+	// inversion sees only its final value, which is reduced modulo the order, and so independent of the nonces.
+	var buffer [scalarSize]byte
+	product := bigmod.NewNat()
+	for isValid := false; !isValid; isValid = setNonzeroScalar(product, buffer[:]) {
+		_, _ = rand.Read(buffer[:]) // crypto/rand.Read never returns an error.
+	}
+	for index := range messages {
+		terms := &s.terms[index]
+		s.computeTerms(terms, &messages[index].Hash)
+		terms.numerator.Mul(product, order)
+		product.Mul(&terms.nonce, order)
+	}
+	blinded := new(big.Int).SetBytes(product.Bytes(order))
+	inverse := bigmod.NewNat()
+	setNonzeroScalar(inverse, blinded.ModInverse(blinded, orderInt).FillBytes(buffer[:]))
+	for index := len(messages) - 1; index >= 0; index-- {
+		terms := &s.terms[index]
+		signature := appendInteger(append(messages[index].Signature[:0], tagSequence, 0), terms.r[:])
+		signature = appendInteger(signature, terms.numerator.Mul(inverse, order).Bytes(order))
+		signature[1] = byte(len(signature) - 2)
+		messages[index].Signature = signature
+		inverse.Mul(&terms.nonce, order)
+	}
+}
+
+// computeTerms takes the first nonce for which neither r nor s is zero.
+func (s *Signer) computeTerms(terms *signatureTerms, hash *[scalarSize]byte) {
 	// SetOverflowingBytes and ScalarBaseMult fail only for another size, and BytesX only for a zero nonce.
 	message, _ := bigmod.NewNat().SetOverflowingBytes(hash[:], order)
 	for generator := newNonceGenerator(s.encoded, message.Bytes(order)); ; generator.updateKey(0, nil, nil) {
-		generator.updateValue()
-		nonce := bigmod.NewNat()
-		if !setNonzeroScalar(nonce, generator.value[:]) {
+		if generator.updateValue(); !setNonzeroScalar(&terms.nonce, generator.value[:]) {
 			continue
 		}
 		point, _ := nistec.NewP256Point().ScalarBaseMult(generator.value[:])
 		x, _ := point.BytesX()
-		r, _ := bigmod.NewNat().SetOverflowingBytes(x, order)
-		encodedR := r.Bytes(order)
-		invertScalar(nonce)
-		if r.IsZero() == 0 && r.Mul(s.scalar, order).Add(message, order).Mul(nonce, order).IsZero() == 0 {
-			integers := appendInteger(appendInteger(make([]byte, 0, MaxSignatureSize), encodedR), r.Bytes(order))
-			return append(append(dst, tagSequence, byte(len(integers))), integers...)
+		r, _ := terms.numerator.SetOverflowingBytes(x, order)
+		terms.r = [scalarSize]byte(r.Bytes(order))
+		if r.IsZero() == 0 && terms.numerator.Mul(s.scalar, order).Add(message, order).IsZero() == 0 {
+			return
 		}
 	}
 }
@@ -77,19 +119,6 @@ func (s *Signer) AppendSignature(dst []byte, hash [scalarSize]byte) []byte {
 func setNonzeroScalar(scalar *bigmod.Nat, encoded []byte) bool {
 	_, err := scalar.SetBytes(encoded, order)
 	return err == nil && scalar.IsZero() == 0
-}
-
-// invertScalar inverts a nonzero secret. The variable-time step sees only its product with a uniformly random factor,
-// reduced modulo the order, which is independent of the secret.
-func invertScalar(secret *bigmod.Nat) {
-	var buffer [scalarSize]byte
-	factor := bigmod.NewNat()
-	for isValid := false; !isValid; isValid = setNonzeroScalar(factor, buffer[:]) {
-		_, _ = rand.Read(buffer[:]) // crypto/rand.Read never returns an error.
-	}
-	blinded := new(big.Int).SetBytes(secret.Mul(factor, order).Bytes(order))
-	setNonzeroScalar(secret, blinded.ModInverse(blinded, orderInt).FillBytes(buffer[:]))
-	secret.Mul(factor, order)
 }
 
 // appendInteger appends a positive big-endian number in DER.

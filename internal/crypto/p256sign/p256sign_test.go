@@ -9,7 +9,9 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -26,45 +28,57 @@ func parseKey(t testing.TB, encoded []byte) (*ecdsa.PrivateKey, *Signer) {
 	return key, signer
 }
 
-func checkSignature(t *testing.T, encodedKey []byte, hash [sha256.Size]byte) (signature []byte) {
+// checkSignatures returns the sizes of the signatures.
+func checkSignatures(t *testing.T, key *ecdsa.PrivateKey, signer *Signer, messages []Message) (sizes []int) {
 	t.Helper()
-	key, signer := parseKey(t, encodedKey)
-	expected, err := key.Sign(nil, hash[:], crypto.SHA256)
-	if signature = signer.AppendSignature(nil, hash); err != nil || !bytes.Equal(signature, expected) {
-		t.Fatalf("signature of %x under %x = %x, expected %x (error %v)", hash, encodedKey, signature, expected, err)
+	signer.Sign(messages)
+	for index, message := range messages {
+		if expected, err := key.Sign(nil, message.Hash[:], crypto.SHA256); err != nil || !bytes.Equal(message.Signature, expected) {
+			t.Fatalf("signature %d of %d for %x = %x, expected %x (error %v)",
+				index, len(messages), message.Hash, message.Signature, expected, err)
+		}
+		sizes = append(sizes, len(message.Signature))
 	}
-	return signature
+	return sizes
 }
 
 func TestSignaturesEqualTheStandardLibrary(t *testing.T) {
-	random := rand.NewChaCha8([32]byte{1})
-	sizes := map[int]bool{}
-	for range 1000 {
-		var key, hash [scalarSize]byte
-		_, _ = random.Read(key[:])
-		_, _ = random.Read(hash[:])
-		sizes[len(checkSignature(t, key[:], hash))] = true
+	random, messages := rand.NewChaCha8([32]byte{1}), make([]Message, 9)
+	var sizes []int
+	for range 50 {
+		var encodedKey [scalarSize]byte
+		_, _ = random.Read(encodedKey[:])
+		key, signer := parseKey(t, encodedKey[:])
+		for _, count := range []int{3, 0, 1, len(messages), 8} {
+			for index := range count {
+				_, _ = random.Read(messages[index].Hash[:])
+			}
+			sizes = append(sizes, checkSignatures(t, key, signer, messages[:count])...)
+		}
 	}
-	if !sizes[MaxSignatureSize] || !sizes[MaxSignatureSize-3] {
-		t.Errorf("signature sizes = %v, expected integers with an added and with a removed leading zero", sizes)
+	const usualSize = 2 + 2*(2+scalarSize)
+	if slices.Min(sizes) >= usualSize || slices.Max(sizes) <= usualSize {
+		t.Error("expected integers with an added and with a removed leading zero")
 	}
 }
 
 func TestHashesAroundTheOrder(t *testing.T) {
-	for _, hash := range [][]byte{make([]byte, scalarSize), orderInt.Bytes(), bytes.Repeat([]byte{0xff}, scalarSize)} {
-		checkSignature(t, bytes.Repeat([]byte{7}, scalarSize), [scalarSize]byte(hash))
-	}
+	key, signer := parseKey(t, bytes.Repeat([]byte{7}, scalarSize))
+	checkSignatures(t, key, signer, []Message{
+		{}, {}, {Hash: [scalarSize]byte(orderInt.Bytes())}, {Hash: [scalarSize]byte(bytes.Repeat([]byte{0xff}, scalarSize))},
+	})
 }
 
 // The key is that of RFC 6979, appendix A.2.5. The message's first nonce exceeds the order, as one in 2^32 does.
 func TestRejectedNonceIsReplaced(t *testing.T) {
-	key, _ := hex.DecodeString("c9afa9d845ba75166b5c215767b1d6934e50c3db36e89b127b8a622b120f6721")
+	encodedKey, _ := hex.DecodeString("c9afa9d845ba75166b5c215767b1d6934e50c3db36e89b127b8a622b120f6721")
 	hash := sha256.Sum256([]byte("wv[vnX"))
-	generator := newNonceGenerator(key, hash[:])
+	generator := newNonceGenerator(encodedKey, hash[:])
 	if generator.updateValue(); bytes.Compare(generator.value[:], orderInt.Bytes()) < 0 {
 		t.Fatalf("first nonce = %x, expected at least the order", generator.value)
 	}
-	checkSignature(t, key, hash)
+	key, signer := parseKey(t, encodedKey)
+	checkSignatures(t, key, signer, []Message{{Hash: hash}})
 }
 
 func TestOtherCurveIsRefused(t *testing.T) {
@@ -80,11 +94,13 @@ func TestOtherCurveIsRefused(t *testing.T) {
 func BenchmarkSign(b *testing.B) {
 	key, signer := parseKey(b, bytes.Repeat([]byte{7}, scalarSize))
 	var hash [sha256.Size]byte
-	b.Run("p256sign", func(b *testing.B) {
-		for buffer := make([]byte, 0, MaxSignatureSize); b.Loop(); hash[0]++ {
-			signer.AppendSignature(buffer, hash)
-		}
-	})
+	for _, count := range []int{1, 8} {
+		b.Run(fmt.Sprint("batch of ", count), func(b *testing.B) {
+			for messages := make([]Message, count); b.Loop(); messages[0].Hash[0]++ {
+				signer.Sign(messages)
+			}
+		})
+	}
 	b.Run("ecdsa", func(b *testing.B) {
 		for ; b.Loop(); hash[0]++ {
 			_, _ = key.Sign(nil, hash[:], crypto.SHA256)
