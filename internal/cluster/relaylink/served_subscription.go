@@ -13,9 +13,6 @@ const (
 	// maxCongestedLag is the time in the parent's cache after which a congested link no longer starts a video frame.
 	// It is a viewer's whole buffer.
 	maxCongestedLag = time.Second
-	// maxAudioHold is the time after a subscription's previous send for which its audio waits for a video frame. It ends
-	// when the link would send a keepalive anyway.
-	maxAudioHold = keepaliveInterval - maxSendInterval
 )
 
 // trackClass groups the tracks that share a queue. Lower classes are sent first.
@@ -56,8 +53,6 @@ type servedSubscription struct {
 	needsAnswer       bool
 	hasSentVideo      bool
 	hopDelay          hopDelayMeter
-	// sendTime is that of the latest fragment.
-	sendTime time.Time
 
 	tieBreaker, priority float64
 	// isSuspended means that this link sends none of the show's video. Repairs wait too: those of an overload's
@@ -146,13 +141,6 @@ func (s *servedSubscription) byteRate() float64 {
 
 func (s *servedSubscription) awaitsFirstVideo(now time.Time) bool {
 	return !s.hasSentVideo && now.Sub(s.startTime) < firstVideoTimeout
-}
-
-// holdsAudio reports whether new audio waits for the show's next video frame. That nearly halves the sends of a link
-// with one show, and the times at which the child and its viewers handle each show. A show with a deadline never waits.
-func (s *servedSubscription) holdsAudio(now time.Time) bool {
-	return now.Sub(s.sendTime) < maxAudioHold && s.hasSentVideo && !s.isSuspended && !s.queues[classAudio].hasFragment() &&
-		s.stream.GetSettings().PresentationDelayMillis == 0 && !s.fillQueue(classVideo, time.Time{}).hasFragment()
 }
 
 // fillQueue starts the frame with the earliest capture time among the tracks of class, if their queue is empty.

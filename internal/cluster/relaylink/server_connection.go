@@ -193,15 +193,11 @@ func (c *serverConnection) defersFrames() bool {
 // It reports whether the next poll should not wait for sendInterval.
 func (c *serverConnection) writeFrames(now time.Time) (isUrgent bool) {
 	var minVideoTime time.Time
-	isCongested := c.packets.congestion.isCongested()
-	if isCongested {
+	if c.packets.congestion.isCongested() {
 		minVideoTime = now.Add(-maxCongestedLag)
 	}
 	for class := range trackClassCount {
 		for _, subscription := range c.active {
-			if class == classAudio && !isCongested && subscription.holdsAudio(now) {
-				continue
-			}
 			for class != classVideo || !subscription.isSuspended {
 				queue := subscription.fillQueue(class, minVideoTime)
 				if !queue.hasFragment() {
@@ -210,7 +206,6 @@ func (c *serverConnection) writeFrames(now time.Time) (isUrgent bool) {
 				if !c.packets.canSend() {
 					return true
 				}
-				subscription.sendTime = now
 				subscription.hopDelay.recordSend(now, queue.peekFragment().frame)
 				c.packets.writeFragment(subscription.id, queue)
 			}
