@@ -35,6 +35,7 @@ type runCommand struct {
 	GRO        bool           `name:"gro" help:"Receive with UDP_GRO, to fit more viewers on a host. The viewers per core are then not comparable."`
 	WarmUp     *time.Duration `help:"Replaces the scale's warm-up. The status is then at best partial."`
 	CPUProfile bool           `name:"cpu-profile" help:"Save cpu.pprof of the generator in DIR/run-N, and of each node in DIR/run-N/cluster/NODE."`
+	Counters   bool           `help:"Sample the nodes' counters every second, for DIR/counters.csv. A run across hosts always does."`
 	Liverelay  string         `placeholder:"FILE" help:"The liverelay binary. The default is the one beside this program."`
 	NodeEnv    []string       `sep:"none" placeholder:"NAME=VALUE" help:"Environment variable for every node, such as LIVERELAY_RELAY_GSO=false."`
 
@@ -92,7 +93,7 @@ func (c *runCommand) buildOptions() (options runner.Options, err error) {
 	options = runner.Options{
 		ScaleName: c.Scale, ShrinkFactor: c.Shrink, Client: c.Client, NodeEnvironment: c.NodeEnv,
 		WorkerCount: int(c.Workers), GRO: c.GRO, SaveProfiles: c.CPUProfile, Progress: os.Stderr, UsesHTTP3: c.HTTP3,
-		HasBackgroundViewers: c.BackgroundViewers,
+		HasBackgroundViewers: c.BackgroundViewers, SamplesCounters: c.Counters,
 	}
 	if c.WarmUp != nil {
 		options.WarmUp = *c.WarmUp
@@ -143,7 +144,7 @@ func findLiverelay(path string) (string, error) {
 func removeEarlierResults(outputDirectory string) error {
 	var paths []string
 	results, _ := fs.Glob(os.DirFS(outputDirectory), multihost.ResultPattern) // Fails only on a bad pattern.
-	for _, name := range append(results, "report.json", "report.html", report.TimeTableFileName) {
+	for _, name := range append(results, "report.json", "report.html", report.TimeTableFileName, report.CountersFileName) {
 		paths = append(paths, filepath.Join(outputDirectory, name))
 	}
 	for index := 0; ; index++ {

@@ -60,7 +60,7 @@ func (a *Audience) fetchPass(
 // orderPassServers returns the gateways of region, and then those of the other regions by distance. As behind a load
 // balancer, a region's gateway with the fewest open requests is first.
 func (a *Audience) orderPassServers(region int) (servers []*hedge.Server[*passClient]) {
-	for _, next := range a.sortRegions(region) {
+	for _, next := range a.SortRegions(region) {
 		servers = append(servers, a.passServers[next-1]...)
 		slices.SortStableFunc(servers[len(servers)-len(a.passServers[next-1]):], func(x, y *hedge.Server[*passClient]) int {
 			return len(x.Target.slots) - len(y.Target.slots)
@@ -69,8 +69,8 @@ func (a *Audience) orderPassServers(region int) (servers []*hedge.Server[*passCl
 	return servers
 }
 
-// sortRegions returns region, and then the others with gateways by their round trip from it, as an operator lists them.
-func (s *Service) sortRegions(region int) []int {
+// SortRegions returns region, and then the others with gateways by their round trip from it, as an operator lists them.
+func (s *Service) SortRegions(region int) []int {
 	regions := []int{region}
 	for index := range s.GatewayURLs {
 		if index+1 != region {

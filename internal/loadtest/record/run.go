@@ -94,6 +94,8 @@ type Node struct {
 	DataDirectory, HistoryFile string
 	// Samples has one entry per second, including one at time 0 and one at duration_s.
 	Samples []ProcessSample
+	// CounterSamples ascend by Time. They are empty unless the run samples counters.
+	CounterSamples []CounterSample
 	// Feeds lists the shows that a relay was still receiving at the end of the run.
 	Feeds []Feed
 	// CrashTimes lists when the process exited without a fault that explains it.

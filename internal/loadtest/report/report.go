@@ -60,7 +60,7 @@ type Report struct {
 	linkNames []string
 }
 
-// Generate builds the report, and writes report.json, report.html and TimeTableFileName to outputDirectory.
+// Generate builds the report, and writes report.json, report.html, TimeTableFileName and CountersFileName to outputDirectory.
 func Generate(outputDirectory string) (*Report, error) {
 	report, err := Build(outputDirectory)
 	if err != nil {
@@ -75,6 +75,7 @@ func Generate(outputDirectory string) (*Report, error) {
 		os.WriteFile(filepath.Join(outputDirectory, "report.json"), append(document, '\n'), 0o644),
 		os.WriteFile(filepath.Join(outputDirectory, "report.html"), page.Bytes(), 0o644),
 		os.WriteFile(filepath.Join(outputDirectory, TimeTableFileName), report.formatTimeTables(), 0o644),
+		os.WriteFile(filepath.Join(outputDirectory, CountersFileName), report.formatCounters(), 0o644),
 	)
 }
 

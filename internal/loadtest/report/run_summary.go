@@ -35,6 +35,8 @@ type RunSummary struct {
 	RemoteShare float64       `json:"remote_share,omitempty"`
 	// ClockBoundMaxMs is the most by which a ticket or an approval can have been early without a violation.
 	ClockBoundMaxMs metrics.Number `json:"clock_bound_max_ms,omitempty"`
+
+	counters counterRows
 }
 
 // GeneratorSummary says whether the load generator kept up.
@@ -119,6 +121,7 @@ func summarizeRun(run *record.Run) RunSummary {
 	summary := RunSummary{
 		Seed: run.Seed, StartTime: run.StartTime, ViewerCount: len(run.Viewers), Unemulated: run.Unemulated,
 		ClientErrors: map[string]int{}, RefusalsByReason: map[string]int{}, PeakViewers: metrics.CountPeakViewers(run),
+		counters: sumCounters(run.Nodes),
 	}
 	for _, viewer := range run.Viewers {
 		if viewer.IsBackground {

@@ -18,6 +18,7 @@ func (r *Report) WriteSummary(output io.Writer) {
 	}
 	tables = append(tables, r.tabulateExperience()...)
 	tables = append(tables, r.Runs[len(r.Runs)-1].TimeTables...)
+	tables = append(tables, r.Runs[len(r.Runs)-1].counters.tabulate())
 	for _, figures := range append(tables, r.tabulateExclusions(), r.tabulateQuietHosts()) {
 		if len(figures.Rows) == 0 {
 			continue

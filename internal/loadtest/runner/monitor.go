@@ -136,21 +136,25 @@ func (e *execution) startDownloads(path, fileName string, deadline time.Time) *s
 }
 
 func downloadFile(ctx context.Context, url, path string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return errors.New(response.Status)
-	}
-	content, err := io.ReadAll(response.Body)
+	content, err := fetchURL(ctx, http.DefaultClient, url)
 	if err != nil {
 		return err
 	}
 	return os.WriteFile(path, content, 0o644)
+}
+
+func fetchURL(ctx context.Context, client *http.Client, url string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, errors.New(response.Status)
+	}
+	return io.ReadAll(response.Body)
 }

@@ -64,6 +64,8 @@ type Options struct {
 	WarmUp time.Duration
 	// SaveProfiles writes CPU profiles of the relays and the generator.
 	SaveProfiles bool
+	// SamplesCounters reads each node's metrics every second. A run with HostPlan always does.
+	SamplesCounters bool
 	// Progress receives a line every few seconds and at each fault.
 	Progress io.Writer
 }
@@ -231,6 +233,11 @@ func (e *execution) execute() error {
 	e.tasks.Go(e.runFaults)
 	if e.HasBackgroundViewers {
 		e.tasks.Go(e.trackUnaffectedFeeds)
+	}
+	if e.External == nil && (e.SamplesCounters || e.HostPlan != nil) {
+		for _, n := range e.listOwnNodes() {
+			e.tasks.Go(func() { e.sampleCounters(n) })
+		}
 	}
 	e.monitor()
 	e.audience.WaitForOutcomes(e.ctx)
