@@ -17,6 +17,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/probe"
+	"github.com/liverelay/liverelay/internal/support/netdelay"
 )
 
 const (
@@ -63,6 +64,8 @@ type outage struct {
 type ReachabilityMonitor struct {
 	// ReportUnreachable, if set before Run, is called after each round that has found persistently unreachable relays.
 	ReportUnreachable func([]ids.RelayID)
+	// Delay, if set before Run, extends the timeout of a probe and the time between rounds.
+	Delay *netdelay.Meter
 
 	getMembers    func() []membership.Member
 	identifyRelay func(ctx context.Context, address string) (probe.Answer, error)
@@ -102,14 +105,14 @@ func (m *ReachabilityMonitor) Run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(probeRoundInterval):
+		case <-time.After(m.Delay.Extend(time.Now(), probeRoundInterval, netdelay.ConnectionRoundTrips)):
 		}
 	}
 }
 
 // probeRelays returns a result for each relay that has started, and reuses those that are still valid.
 func (m *ReachabilityMonitor) probeRelays(ctx context.Context) map[ids.RelayID]relayResult {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := m.Delay.WithTimeout(ctx, probeTimeout, netdelay.DatagramRoundTrips)
 	defer cancel()
 	var probes sync.WaitGroup
 	results := map[ids.RelayID]relayResult{}

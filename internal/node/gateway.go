@@ -20,6 +20,7 @@ func startGateway(n *node) (service, error) {
 		return service{}, err
 	}
 	reachability := gateway.NewReachabilityMonitor(n.members.GetMembers, n.metrics, n.logger)
+	reachability.Delay = &n.delay
 	reachability.ReportUnreachable = func(relays []ids.RelayID) { placement.ReportUnreachableRelays(n.members, relays) }
 	n.startLoop(reachability.Run)
 	n.serveTokenKeys()

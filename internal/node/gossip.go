@@ -1,6 +1,10 @@
 package node
 
-import "github.com/liverelay/liverelay/internal/cluster/membership"
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+)
 
 // joinGossip sets n.members and n.routes. It fills self's name, role, region and node address.
 func (n *node) joinGossip(self membership.Member) (err error) {
@@ -13,6 +17,7 @@ func (n *node) joinGossip(self membership.Member) (err error) {
 		AdvertiseAddress: n.config.Gossip.Advertise.AddrPort,
 		Seeds:            n.config.Gossip.Seeds,
 		GetKeys:          n.Keyring.GetGossipKeys,
+		Delay:            &n.delay,
 		Logger:           n.logger,
 	})
 	if err != nil {
@@ -21,6 +26,8 @@ func (n *node) joinGossip(self membership.Member) (err error) {
 	n.startRoutes()
 	n.addGauge("liverelay_members", "Live relays and gateways of the region, including this node.",
 		func() float64 { return float64(len(n.members.GetMembers())) })
+	n.addGauge("liverelay_network_delay_seconds", "Round trip to most members, or 0 below 25 ms. Timeouts between nodes grow with it.",
+		func() float64 { return n.delay.GetDelay(time.Now()).Seconds() })
 	n.addCounter("liverelay_member_departures_total", "Members that left or were declared dead.",
 		func() uint64 { return n.members.GetStatistics().DepartureCount })
 	n.addCounter("liverelay_gossip_sent_packets_total", "Gossip datagrams sent.",

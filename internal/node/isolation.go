@@ -28,6 +28,7 @@ func (n *node) startIsolationDetector() {
 		RemoteAddresses: slices.Concat(slices.Collect(maps.Values(n.config.GetPeerRegions()))...),
 		Caller:          isolation.RPCCaller{Client: n.rpcClient},
 		Registry:        isolation.RegistryClient{RPCClient: n.rpcClient, StoreAddresses: n.config.Store.RPCAddresses},
+		Delay:           &n.delay,
 		Logger:          n.logger,
 		OnChange: func(isIsolated bool) {
 			n.members.UpdateSelf(func(self *membership.Member) { self.Isolated = isIsolated })

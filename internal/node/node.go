@@ -26,6 +26,7 @@ import (
 	"github.com/liverelay/liverelay/internal/node/config"
 	"github.com/liverelay/liverelay/internal/node/version"
 	"github.com/liverelay/liverelay/internal/shows/registry"
+	"github.com/liverelay/liverelay/internal/support/netdelay"
 )
 
 // startFunctions build each role. They register handlers and start tasks, and do not block. The
@@ -72,6 +73,8 @@ type node struct {
 	clockOffset atomic.Int64    // Nanoseconds. Nonzero only with the testing section.
 	isDraining  atomic.Bool
 	drainOnce   sync.Once
+	// delay stays 0 on a store, which takes no part in gossip.
+	delay netdelay.Meter
 	// isImportingShows is true while a store's show log of an earlier release is not yet in the registry.
 	isImportingShows atomic.Bool
 }
@@ -88,6 +91,7 @@ func Run(ctx context.Context, role config.Role, configuration *config.Config, lo
 		rpcClient: rpc.NewClient(credentials.Keyring.GetClientTLSConfig()),
 		rpcMux:    http.NewServeMux(), adminMux: http.NewServeMux(),
 	}
+	n.rpcClient.SetDelayMeter(&n.delay)
 	defer n.rpcClient.Close()
 	taskContext, stopTasks := context.WithCancel(context.WithoutCancel(ctx))
 	n.tasks, n.taskContext = errgroup.WithContext(taskContext)
@@ -120,6 +124,7 @@ func (n *node) start() (err error) {
 	}
 	n.registerAdminHandlers()
 	rpcServer := rpc.NewServer(n.Keyring.GetServerTLSConfig(), n.rpcMux)
+	rpc.SetDelayMeter(rpcServer, &n.delay)
 	if err := n.startHTTPServer("rpc.listen", n.config.RPC.Listen, rpcServer, rpc.CountSentBytes); err != nil {
 		return err
 	}

@@ -37,7 +37,7 @@ func (n *node) startCascade() (*cascade.Manager, error) {
 		Members: n.members, Keyring: n.Keyring, Routes: n.routes, Registry: n.registry, LocalAddress: n.config.Node.IP.Addr(),
 		PeerRegions: n.config.GetPeerRegions(), RPCClient: n.rpcClient,
 		FanOut: settings.FanOut, MaxShowCount: settings.MaxShows, MaxCacheSize: settings.MaxCacheMiB << 20,
-		FindEnd: n.findShowEnd, GetRegionTime: n.revocations.RegionTime, Logger: n.logger,
+		FindEnd: n.findShowEnd, GetRegionTime: n.revocations.RegionTime, Delay: &n.delay, Logger: n.logger,
 	})
 	if err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 func (n *node) startStoreClient() store.TicketStore {
 	client := quorum.NewClient(quorum.ClientOptions{
 		Addresses: [store.ReplicaCount]string(n.config.Store.Addresses), TLSConfig: n.Keyring.GetClientTLSConfig(), Logger: n.logger,
+		Delay: &n.delay,
 	})
 	n.startTask("store client", client.Run)
 	n.addGauge("liverelay_store_client_connected_replicas", "Store replicas to which this relay is connected. A quorum is 2.", func() float64 {

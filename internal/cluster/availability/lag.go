@@ -1,11 +1,12 @@
 package availability
 
 import (
-	"math"
 	"math/bits"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/support/decay"
 )
 
 // A relay's lag is the mean time for which its pauses delay a request that arrives at a random instant. A pause is any
@@ -40,8 +41,7 @@ type LagMeter struct {
 	// a pause of the process, and it counts once.
 	pauses       [lagBucketCount]time.Duration
 	latestBucket int
-	peakLag      time.Duration
-	peakTime     time.Time
+	peak         decay.Peak
 }
 
 // RecordPause records a pause that has ended at about now.
@@ -61,9 +61,7 @@ func (m *LagMeter) RecordPause(now time.Time, pause time.Duration) {
 	m.latestBucket = bucket
 	m.pauses[bucket%lagBucketCount] = max(m.pauses[bucket%lagBucketCount], pause)
 	lag := min(max(m.computeWindowLag(shortBucketCount), m.computeWindowLag(lagBucketCount)), maxReportedLag)
-	if lag >= m.computeDecayedPeak(now) {
-		m.peakLag, m.peakTime = lag, now
-	}
+	m.peak = m.peak.SelectHigher(decay.Peak{Value: lag, HalfLife: lagHalfLife, Time: now})
 }
 
 // computeWindowLag uses that a pause of length p delays the requests of p seconds by p/2 on average.
@@ -81,15 +79,11 @@ func (m *LagMeter) computeWindowLag(bucketCount int) time.Duration {
 	return time.Duration(delaySum / float64(bucketCount) / float64(lagBucketDuration))
 }
 
-func (m *LagMeter) computeDecayedPeak(now time.Time) time.Duration {
-	return time.Duration(float64(m.peakLag) * math.Exp2(-float64(max(now.Sub(m.peakTime), 0))/float64(lagHalfLife)))
-}
-
 // GetLag returns the recent lag, rounded down to a power of two milliseconds, or 0 below minReportedLag.
 func (m *LagMeter) GetLag(now time.Time) time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	lag := m.computeDecayedPeak(now)
+	lag := m.peak.ComputeValue(now)
 	if lag < minReportedLag {
 		return 0
 	}

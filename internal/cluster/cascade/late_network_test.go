@@ -1,10 +1,16 @@
 package cascade
 
 import (
+	"cmp"
 	"fmt"
-	"net/netip"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/cluster/route"
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 // startLongTail starts shows at the relays of region 0, and returns their viewers on a third of the relays of region 1.
@@ -50,13 +56,28 @@ func (f *fleet) measureWork(duration time.Duration) (openedCount, backboneByteCo
 	return endOpened - startOpened, endPulled - startPulled
 }
 
+// measureDelays gives each node's meter the round trips of getRoundTrip, at the rate of gossip's echoes.
+func (f *fleet) measureDelays(getRoundTrip func(*node) time.Duration) {
+	go periodic.Run(f.ctx, 125*time.Millisecond, func() {
+		for _, n := range slices.Concat(f.regions...) {
+			roundTrip := getRoundTrip(n)
+			time.AfterFunc(roundTrip, func() { n.delay.RecordRoundTrip(time.Now(), roundTrip) })
+		}
+	})
+}
+
 func TestLateNetworkAddsNoSubscriptionsAndNoCopies(t *testing.T) {
 	t.Parallel()
 	runFleet(t, DefaultFanOut, []int{6, 12, 3}, func(t *testing.T, f *fleet) {
-		const duration = 5 * stutterPeriod
+		const duration, maxDeathGap = 5 * stutterPeriod, 4 * time.Second
 		viewers := f.startLongTail()
 		_, timelyByteCount := f.measureWork(duration)
 		f.isStuttering.Store(new(func(_, _ *node) bool { return true }))
+		random := rand.New(rand.NewPCG(1, 2))
+		drawWait := func() time.Duration {
+			return max(time.Duration(random.Int64N(int64(stutterPeriod)))-simulatedKeepaliveInterval, 0)
+		}
+		f.measureDelays(func(*node) time.Duration { return drawWait() + drawWait() })
 		time.Sleep(2 * duration)
 		takeLongestGap(viewers)
 		openedCount, byteCount := f.measureWork(duration)
@@ -70,42 +91,70 @@ func TestLateNetworkAddsNoSubscriptionsAndNoCopies(t *testing.T) {
 		}
 		time.Sleep(2 * duration)
 		longestGap = takeLongestGap(viewers)
-		if t.Logf("gap of %v after two deaths", longestGap); longestGap > 2*lateNetworkSilence {
-			t.Errorf("expected at most %v", 2*lateNetworkSilence)
+		if t.Logf("gap of %v after two deaths", longestGap); longestGap > maxDeathGap {
+			t.Errorf("expected at most %v", maxDeathGap)
 		}
 	})
 }
 
-func TestOnlyRepeatedGapsOfMostParentsMakeTheNetworkLate(t *testing.T) {
-	for name, test := range map[string]struct {
-		intermittentCount, steadyCount, gapCount int
-		expectedLate                             bool
-	}{
-		"one pause of this relay": {40, 0, 1, false},
-		"all parents of one show": {minIntermittentCount - 1, 0, 3, false},
-		"a third of the parents":  {10, 20, 3, false},
-		"half of the parents":     {10, 10, 2, true},
-	} {
-		detector, now := lateNetworkDetector{gaps: map[netip.AddrPort]gapTimes{}}, time.Now()
-		makeAddress := func(index int) netip.AddrPort { return netip.AddrPortFrom(netip.IPv6Loopback(), uint16(index)) }
-		listParents := func() map[netip.AddrPort]bool {
-			parents := map[netip.AddrPort]bool{}
-			for index := range test.intermittentCount + test.steadyCount {
-				parents[makeAddress(index)] = true
+func TestLateOriginCausesNoSearchAndSendsNoViewerAway(t *testing.T) {
+	t.Parallel()
+	runFleet(t, DefaultFanOut, []int{3, 6, 3}, func(t *testing.T, f *fleet) {
+		source := f.regions[0][0]
+		source.startHost(testShow, false)
+		var feeds []*Feed
+		for _, relay := range f.regions[1] {
+			feeds = append(feeds, relay.Acquire(testShow))
+		}
+		time.Sleep(2 * time.Second)
+		// Only the origin measures a delay, and its heartbeat tells the other relays.
+		f.measureDelays(func(n *node) time.Duration {
+			if n == source {
+				return 3 * stutterPeriod
 			}
-			return parents
+			return 0
+		})
+		time.Sleep(5 * time.Second)
+		f.isStuttering.Store(new(func(parent, _ *node) bool { return parent == source }))
+		if openedCount, _ := f.measureWork(10 * stutterPeriod); openedCount > 0 {
+			t.Errorf("relays have opened %d subscriptions, expected 0", openedCount)
 		}
-		for range test.gapCount {
-			now = now.Add(time.Second)
-			for index := range 2 * test.intermittentCount { // Each parent has two subscriptions.
-				detector.recordGap(now, makeAddress(index/2))
+		f.isBackboneMediaCut.Store(true)
+		time.Sleep(2 * cutOffSilence)
+		if slices.ContainsFunc(feeds, (*Feed).IsCutOff) {
+			t.Errorf("a feed is cut off after %v, expected the origin's delay to extend cutOffSilence", 2*cutOffSilence)
+		}
+		time.Sleep(3 * cutOffSilence)
+		if !feeds[0].IsCutOff() {
+			t.Errorf("the feed is not cut off after %v", 5*cutOffSilence)
+		}
+	})
+}
+
+func TestTransitRequestAsksOnlyTheFastestRegions(t *testing.T) {
+	t.Parallel()
+	const regionCount = 8
+	runFleet(t, DefaultFanOut, slices.Repeat([]int{simulatedPeerCount}, regionCount), func(t *testing.T, f *fleet) {
+		relay, source := f.regions[1][0], &route.Route{Show: testShow, Origin: &route.Origin{NodeID: f.regions[0][0].self}}
+		findParents := func() (parents []candidate) {
+			var result atomic.Pointer[[]candidate]
+			relay.findTransitParents(source, &result)
+			return *cmp.Or(result.Load(), &parents)
+		}
+		if parents, regions := findParents(), relay.orderThirdRegions(source.Origin.Region); len(parents) != detourCount {
+			t.Fatalf("%d parents, expected %d", len(parents), detourCount)
+		} else if duration, _ := relay.regionCallDurations.Load(regions[len(regions)-detourCount-1]); duration != time.Duration(0) {
+			t.Errorf("over %d regions were asked", detourCount)
+		}
+		// Only the two regions that have answered remain, and they are last in the order.
+		regions := relay.orderThirdRegions(source.Origin.Region)
+		for _, n := range slices.Concat(f.regions...) {
+			if slices.Contains(regions[:len(regions)-detourCount], n.member.Region) {
+				n.kill()
 			}
 		}
-		if detector.updateState(now, listParents); detector.isLate.Load() != test.expectedLate {
-			t.Errorf("%s: isLate = %t, expected %t", name, detector.isLate.Load(), test.expectedLate)
+		if parents := findParents(); len(parents) != detourCount {
+			t.Errorf("%d parents after the loss of the other regions, expected %d", len(parents), detourCount)
 		}
-		if detector.updateState(now.Add(gapWindow), listParents); detector.isLate.Load() || len(detector.gaps) > 0 {
-			t.Errorf("%s: isLate = %t with %d parents after gapWindow, expected neither", name, detector.isLate.Load(), len(detector.gaps))
-		}
-	}
+	})
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/shows/succession"
+	"github.com/liverelay/liverelay/internal/support/netdelay"
 	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
@@ -62,7 +63,9 @@ type Options struct {
 	FindEnd origin.EndLookup
 	// GetRegionTime is the clock of Manager.GetRegionTime. It defaults to time.Now.
 	GetRegionTime func() time.Time
-	Logger        *slog.Logger
+	// Delay, if set, extends the timeouts of parents.
+	Delay  *netdelay.Meter
+	Logger *slog.Logger
 }
 
 // network is a Manager's media I/O. The simulation replaces it.
@@ -87,7 +90,8 @@ type Manager struct {
 	balancer     *placement.Balancer
 	suspects     suspectSet
 	searchBudget *rate.Limiter
-	lateNetwork  lateNetworkDetector
+	// regionCallDurations maps each other region to the time.Duration of the latest request for a transit parent.
+	regionCallDurations sync.Map
 	// originRelay is shared by the sources of all feeds.
 	originRelay origin.Relay
 
@@ -107,11 +111,16 @@ type Manager struct {
 	// heartbeatFeeds have a publisher and a subscriber at this relay. runHeartbeats runs while there are any.
 	heartbeatFeeds      map[*feedState]struct{}
 	isRunningHeartbeats bool
-	isQueryingStates    bool
+	// wasNetworkLate is the result of Options.Delay.IsLate at the latest tick.
+	wasNetworkLate   bool
+	isQueryingStates bool
 }
 
 // GetRegionTime returns the clock by which origins date cues, and from which players compute their ages.
 func (m *Manager) GetRegionTime() time.Time { return m.options.GetRegionTime() }
+
+// GetDelayMeter returns Options.Delay.
+func (m *Manager) GetDelayMeter() *netdelay.Meter { return m.options.Delay }
 
 func newManager(options Options, network network) *Manager {
 	self := options.Members.GetSelf()
@@ -132,7 +141,6 @@ func newManager(options Options, network network) *Manager {
 		isLeaf: self.OriginOnly || self.Role != membership.RoleRelay,
 		feeds:  map[feedKey]*feedState{}, heartbeatFeeds: map[*feedState]struct{}{},
 		searchBudget: rate.NewLimiter(searchRate, searchBurst),
-		lateNetwork:  lateNetworkDetector{gaps: map[netip.AddrPort]gapTimes{}},
 	}
 	m.cutOffShows.Store(new(availability.ShowSet))
 	m.lifetime, m.endLifetime = context.WithCancel(context.Background())

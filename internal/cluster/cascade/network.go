@@ -88,7 +88,7 @@ func openLinkSocket(options Options, address netip.Addr) (*linkSocket, error) {
 		return nil, fmt.Errorf("open a socket for parent relays: %w", err)
 	}
 	return &linkSocket{conn, relaylink.NewClient(relaylink.ClientOptions{
-		Keyring: options.Keyring, Output: conn, Wake: conn.Wake, Logger: options.Logger,
+		Keyring: options.Keyring, Output: conn, Wake: conn.Wake, Delay: options.Delay, Logger: options.Logger,
 	})}, nil
 }
 

@@ -30,16 +30,13 @@ func (u *upstream) requestTransitParents(now time.Time) {
 // recoverFeed opens another subscription, unless the newest one may still start to deliver.
 func (u *upstream) recoverFeed(now time.Time) {
 	silence := now.Sub(u.silenceStart)
-	recoveryTimeout, minTransitSilence := parentRecoveryTimeout, transitDelay
-	if u.manager.isNetworkLate() {
-		recoveryTimeout, minTransitSilence = lateNetworkSilence, lateNetworkSilence
-	}
-	if silence >= minTransitSilence {
+	recoveryTimeout := u.feed.extendFrameTimeout(now, parentRecoveryTimeout)
+	if silence >= u.feed.extendFrameTimeout(now, transitDelay) {
 		u.requestTransitParents(now)
 	}
 	if len(u.subscriptions) > 0 {
 		newest := u.subscriptions[len(u.subscriptions)-1]
-		isResponsive := !newest.hasEnded && now.Sub(newest.lastDatagramTime) < newest.getSilenceTimeout() &&
+		isResponsive := !newest.hasEnded && now.Sub(newest.lastDatagramTime) < newest.getSilenceTimeout(now) &&
 			!u.isSuspect(&newest.parent)
 		if isResponsive && !newest.isLate() && min(silence, now.Sub(newest.openTime)) < recoveryTimeout {
 			return
@@ -97,7 +94,7 @@ func (u *upstream) probePreferredParents(now time.Time, bestIndex int) {
 		u.nextCandidateIndex = 0
 	} else if !now.Before(u.nextProbeTime) &&
 		u.openNextSubscription(now, bestIndex, &u.nextCandidateIndex, u.mayProbe) != nil {
-		u.nextProbeTime = now.Add(parentRecoveryTimeout)
+		u.nextProbeTime = now.Add(u.feed.extendFrameTimeout(now, parentRecoveryTimeout))
 	}
 }
 
@@ -112,7 +109,7 @@ func (u *upstream) openComparisonSubscription(now time.Time) {
 func (u *upstream) mayRecoverFrom(now time.Time, index int) bool {
 	minSilence := u.candidates[index].minSilence
 	isNotAvoided := func(parent candidate) bool { return !u.isAvoided(&parent) }
-	return now.Sub(u.silenceStart) >= minSilence ||
+	return minSilence == 0 || now.Sub(u.silenceStart) >= u.feed.extendFrameTimeout(now, minSilence) ||
 		(minSilence < lastResortDelay && !slices.ContainsFunc(u.candidates[:index], isNotAvoided))
 }
 

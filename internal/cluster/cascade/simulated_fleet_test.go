@@ -25,6 +25,7 @@ import (
 	"github.com/liverelay/liverelay/internal/shows/registry/registrytest"
 	"github.com/liverelay/liverelay/internal/shows/state"
 	"github.com/liverelay/liverelay/internal/shows/succession"
+	"github.com/liverelay/liverelay/internal/support/netdelay"
 	"github.com/liverelay/liverelay/internal/support/periodic"
 	"github.com/liverelay/liverelay/internal/transport"
 )
@@ -79,6 +80,7 @@ type fleet struct {
 }
 
 type node struct {
+	delay netdelay.Meter
 	*Manager
 	fleet    *fleet
 	member   membership.Member
@@ -212,12 +214,13 @@ func (f *fleet) startNode(member membership.Member, snapshot *membership.Snapsho
 	}
 	delete(peers, member.Region)
 	endpoint, logger := f.network.AddNode(n.ctx, member.NodeAddress), slog.New(slog.DiscardHandler)
+	endpoint.Client.SetDelayMeter(&n.delay)
 	n.routes = route.NewTable(member)
 	exchange := route.NewExchange(n.routes, route.Options{Members: n, RPCClient: endpoint.Client, PeerRegions: peers, Logger: logger})
 	n.Manager = newManager(Options{
 		Members: n, Keyring: f.keyring, Routes: n.routes, PeerRegions: peers, RPCClient: endpoint.Client, FanOut: f.fanOut, Logger: logger,
-		MaxCacheSize: f.maxCacheSize,
-		Registry:     f.registry.StartClient(n.ctx, endpoint.Client, state.Node{Name: member.Name, Region: member.Region}),
+		MaxCacheSize: f.maxCacheSize, Delay: &n.delay,
+		Registry: f.registry.StartClient(n.ctx, endpoint.Client, state.Node{Name: member.Name, Region: member.Region}),
 		FindEnd: func(_ string, issuedAt int64) (succession.End, bool) {
 			return succession.End{}, f.endTime.Load() != 0 && issuedAt <= f.endTime.Load()
 		},

@@ -34,15 +34,12 @@ type subscription struct {
 }
 
 // getSilenceTimeout returns the silence after which the parent counts as failed.
-func (s *subscription) getSilenceTimeout() time.Duration {
-	if s.upstream.manager.isNetworkLate() {
-		return subscriptionRetryInterval
-	}
-	return s.silenceTimeout
+func (s *subscription) getSilenceTimeout(now time.Time) time.Duration {
+	return s.silenceTimeout + silenceRoundTrips*s.upstream.feed.getDelay(now)
 }
 
 func (s *subscription) isDelivering(now time.Time) bool {
-	return now.Sub(s.lastFrameTime) < s.getSilenceTimeout() && now.Sub(s.lastLateTime) >= latenessTimeout && !s.hasEnded
+	return now.Sub(s.lastFrameTime) < s.getSilenceTimeout(now) && now.Sub(s.lastLateTime) >= latenessTimeout && !s.hasEnded
 }
 
 func (s *subscription) hasVideo(now time.Time) bool {
@@ -92,7 +89,7 @@ func (s *subscription) appendFrame(now time.Time, frame *media.Frame) {
 	} else if frame.Position+maxSubscriptionLag < latest.Position {
 		// In a late network a parent is often behind the parent's own source, which would then remain a second copy.
 		lag := time.Duration(latest.CaptureTime-frame.CaptureTime) * time.Microsecond
-		if !u.manager.isNetworkLate() || lag >= lateNetworkSilence {
+		if !u.feed.isNetworkLate(now) || lag >= u.feed.extendFrameTimeout(now, maxTrackLag) {
 			if lag > maxTrackLag {
 				s.lastLateTime = now
 			}
@@ -123,7 +120,7 @@ func (s *subscription) isLate() bool { return s.upstream.lateParents.contains(&s
 
 // HandleLateness implements relaylink.Subscriber.
 func (s *subscription) HandleLateness(now time.Time) {
-	if !s.upstream.manager.isNetworkLate() {
+	if !s.upstream.feed.isNetworkLate(now) {
 		s.handleEvent(now, func() { s.upstream.lateParents.recordReport(now, &s.parent) })
 	}
 }
@@ -156,9 +153,6 @@ func (s *subscription) HandleWithdrawal(now time.Time, track media.Track) {
 func (s *subscription) HandleKeepalive(now time.Time) {
 	s.upstream.mutex.Lock()
 	defer s.upstream.mutex.Unlock()
-	if now.Sub(s.lastDatagramTime) >= s.silenceTimeout {
-		s.upstream.manager.lateNetwork.recordGap(now, s.parent.Address)
-	}
 	s.lastDatagramTime = now
 	if s.isLocal() {
 		s.upstream.manager.suspects.remove(s.parent.Node.Relay)

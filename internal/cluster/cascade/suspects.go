@@ -33,7 +33,7 @@ func (t *suspicionTimes) contains(relay ids.RelayID) bool {
 // SuspectRelay tells the feeds that relay has not answered. The viewers of a small show come from its root, for which a new
 // pull would otherwise wait first.
 func (m *Manager) SuspectRelay(now time.Time, relay ids.RelayID) {
-	if m.members.GetSnapshot().FindMember(relay) != nil && !m.isNetworkLate() {
+	if m.members.GetSnapshot().FindMember(relay) != nil && !m.options.Delay.IsLate(now) {
 		m.suspects.add(now, relay)
 	}
 }

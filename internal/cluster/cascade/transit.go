@@ -1,6 +1,7 @@
 package cascade
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
 	"github.com/liverelay/liverelay/internal/cluster/route"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/support/netdelay"
 )
 
 // A root that cannot reach the origin pulls through a third region, which names the relay for that.
@@ -20,6 +22,8 @@ const (
 	transitPath = "/v1/cascade/transit"
 	// regionCallTimeout covers TCP, TLS and the request at a round trip of 300 ms, with one retransmission.
 	regionCallTimeout = 2 * time.Second
+	// regionHedgeDelay covers a call on an open connection to any region.
+	regionHedgeDelay = 400 * time.Millisecond
 	// detourCount is how many third regions are tried when two regions cannot reach each other.
 	detourCount = 2
 )
@@ -41,26 +45,53 @@ func (m *Manager) handleTransit(_ context.Context, request transitRequest) (cand
 	return parent, nil
 }
 
-// findTransitParents stores in result a relay of each of the third regions that answer first.
-func (m *Manager) findTransitParents(source *route.Route, result *atomic.Pointer[[]candidate]) {
-	answers := make(chan candidate, len(m.options.PeerRegions))
+// orderThirdRegions returns the regions by the duration of their latest call. Those without one are first.
+func (m *Manager) orderThirdRegions(originRegion string) (regions []string) {
+	durations := map[string]time.Duration{}
 	for region := range m.options.PeerRegions {
-		if region != source.Origin.Region {
-			go func() {
-				if parent, err := m.fetchTransitParent(source.Show, region); err == nil {
-					answers <- parent
-				}
-			}()
+		if value, _ := m.regionCallDurations.LoadOrStore(region, time.Duration(0)); region != originRegion {
+			regions, durations[region] = append(regions, region), value.(time.Duration)
 		}
 	}
-	ctx, cancel := context.WithTimeout(m.lifetime, regionCallTimeout)
+	slices.SortFunc(regions, func(a, b string) int { return cmp.Compare(durations[a], durations[b]) })
+	return regions
+}
+
+// findTransitParents stores in result a relay of each of detourCount third regions. It asks a further region only if one
+// fails or is slow, because all roots of a silent origin's shows ask at once.
+func (m *Manager) findTransitParents(source *route.Route, result *atomic.Pointer[[]candidate]) {
+	regions := m.orderThirdRegions(source.Origin.Region)
+	answers := make(chan *candidate, len(regions))
+	callNextRegion := func() {
+		if len(regions) == 0 {
+			return
+		}
+		go func(region string) {
+			if parent, err := m.fetchTransitParent(source.Show, region); err == nil {
+				answers <- &parent
+			} else {
+				answers <- nil
+			}
+		}(regions[0])
+		regions = regions[1:]
+	}
+	for range detourCount {
+		callNextRegion()
+	}
+	ctx, cancel := m.options.Delay.WithTimeout(m.lifetime, regionCallTimeout, netdelay.DatagramRoundTrips)
 	defer cancel()
 	for parents := []candidate{}; len(parents) < detourCount; {
 		select {
 		case <-ctx.Done():
 			return
+		case <-time.After(m.options.Delay.Extend(time.Now(), regionHedgeDelay, netdelay.DatagramRoundTrips)):
+			callNextRegion()
 		case parent := <-answers:
-			parents = append(parents, parent)
+			if parent == nil {
+				callNextRegion()
+				continue
+			}
+			parents = append(parents, *parent)
 			result.Store(new(parents))
 		}
 	}
@@ -77,12 +108,18 @@ func (m *Manager) updateTransitParent(show, region string, result *atomic.Pointe
 	result.CompareAndSwap(previous, new(append(others, parent)))
 }
 
-// fetchTransitParent asks all peers of region at once, because viewers are waiting.
+// fetchTransitParent asks all peers of region at once unless the network is late, because viewers are waiting.
 func (m *Manager) fetchTransitParent(show, region string) (candidate, error) {
-	ctx, cancel := context.WithTimeout(m.lifetime, regionCallTimeout)
+	ctx, cancel := m.options.Delay.WithTimeout(m.lifetime, regionCallTimeout, netdelay.DatagramRoundTrips)
 	defer cancel()
-	parent, err := rpc.CallHedged[transitRequest, candidate](
-		ctx, m.options.RPCClient, m.options.PeerRegions[region], transitPath, transitRequest{show}, 0)
+	startTime := time.Now()
+	parent, err := rpc.CallHedged[transitRequest, candidate](ctx, m.options.RPCClient, m.options.PeerRegions[region],
+		transitPath, transitRequest{show}, m.options.Delay.Extend(startTime, 0, netdelay.DatagramRoundTrips))
+	duration := time.Since(startTime)
+	if err != nil {
+		duration = regionCallTimeout
+	}
+	m.regionCallDurations.Store(region, duration)
 	parent.minSilence = transitDelay
 	return parent, err
 }

@@ -139,12 +139,12 @@ func (u *upstream) isSteady(now time.Time, only *subscription) bool {
 func (u *upstream) poll(now time.Time) {
 	u.pollTime = now
 	for _, subscription := range u.subscriptions {
-		if now.Sub(subscription.lastDatagramTime) >= subscription.getSilenceTimeout() && !subscription.hasEnded && subscription.isLocal() {
+		if now.Sub(subscription.lastDatagramTime) >= subscription.getSilenceTimeout(now) && !subscription.hasEnded && subscription.isLocal() {
 			u.manager.suspects.add(now, subscription.parent.Node.Relay)
 		}
 	}
 	u.updateCandidates(now)
-	if u.manager.isNetworkLate() {
+	if u.feed.isNetworkLate(now) {
 		clear(u.lateParents.reportTimes)
 		u.isComparisonDue = false
 	} else {
@@ -157,7 +157,7 @@ func (u *upstream) poll(now time.Time) {
 	}
 	isTimely := best != nil && !best.isLate()
 	u.closeSubscriptions(func(subscription *subscription) bool {
-		return now.Sub(subscription.lastDatagramTime) >= subscriptionRetryInterval ||
+		return now.Sub(subscription.lastDatagramTime) >= u.feed.extendFrameTimeout(now, subscriptionRetryInterval) ||
 			(isTimely && subscription != best && u.isSuperseded(now, subscription, bestIndex))
 	})
 	u.publishState(now, best)
@@ -172,7 +172,7 @@ func (u *upstream) poll(now time.Time) {
 	}
 	u.confirmTransitParent(now, &best.parent)
 	u.probePreferredParents(now, bestIndex)
-	u.timer.Reset(best.lastFrameTime.Add(best.getSilenceTimeout()).Sub(now))
+	u.timer.Reset(best.lastFrameTime.Add(best.getSilenceTimeout(now)).Sub(now))
 }
 
 // isSuperseded reports whether the timely delivery of the candidate at bestIndex makes subscription useless.
@@ -183,8 +183,8 @@ func (u *upstream) isSuperseded(now time.Time, subscription *subscription, bestI
 
 // publishState stores what other goroutines read. best may be nil.
 func (u *upstream) publishState(now time.Time, best *subscription) {
-	u.isSuspended.Store(best != nil && now.Sub(best.lastSuspensionTime) < best.getSilenceTimeout())
-	u.isTooLate.Store(now.Sub(u.silenceStart) > cutOffSilence && u.lateness.isLate(now))
+	u.isSuspended.Store(best != nil && now.Sub(best.lastSuspensionTime) < best.getSilenceTimeout(now))
+	u.isTooLate.Store(now.Sub(u.silenceStart) > cutOffSilence && u.lateness.isLate(now) && !u.feed.isNetworkLate(now))
 	if best == nil {
 		u.parent.Store(nil)
 	} else {

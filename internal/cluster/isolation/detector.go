@@ -18,12 +18,15 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/support/netdelay"
 	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 const (
 	// surveyInterval plus the duration of a failed survey is the longest detection time, unless the network is late: 1.7 s.
 	surveyInterval = 500 * time.Millisecond
+	// lateFailureCount surveys in a row must fail in a late network, because the measured delay lags behind a growing one.
+	lateFailureCount = 3
 	// registrantCount is how many relays register at the stores: those with the lowest IDs.
 	registrantCount = 5
 	// sampledProberCount is how many gateways, and how many relays of other regions, a survey calls.
@@ -43,13 +46,15 @@ type Membership interface {
 	HasInputBacklog() bool
 }
 
-// Options configures a Detector. Every field but Registry is required.
+// Options configures a Detector. Every field but Registry and Delay is required.
 type Options struct {
 	Members Membership
 	// StoreAddresses and RemoteAddresses are node RPC addresses: of the region's stores, and in other regions.
 	StoreAddresses, RemoteAddresses []string
 	Caller                          Caller
 	Registry                        RegistryClient
+	// Delay extends the rounds of a survey, and the time between surveys. Members.Ping must follow it too.
+	Delay *netdelay.Meter
 	// OnChange is called from Run.
 	OnChange func(isIsolated bool)
 	Logger   *slog.Logger
@@ -69,8 +74,6 @@ const (
 // Detector watches one relay's contact with the other nodes.
 type Detector struct {
 	options Options
-	// answers is options.Members for the surveys.
-	answers answerMeter
 	// electorate is that of the latest survey, or nil.
 	electorate atomic.Pointer[electorate]
 	// majorityTime is the start of the latest census that most of the electorate has answered, or nil.
@@ -98,7 +101,7 @@ type Detector struct {
 
 // NewDetector returns a Detector whose relay counts as connected until Run finds otherwise.
 func NewDetector(options Options) *Detector {
-	return &Detector{options: options, answers: answerMeter{Membership: options.Members}, joinState: joinUnknown}
+	return &Detector{options: options, joinState: joinUnknown}
 }
 
 // Run surveys the region until ctx ends.
@@ -118,9 +121,9 @@ func (d *Detector) Run(ctx context.Context) {
 		if result == verdictMajority && s.hasMajority() {
 			d.majorityTime.Store(&startTime)
 		}
-		isNetworkLate := d.answers.isNetworkLate()
-		if d.applyVerdict(startTime, d.confirmVerdict(result, isNetworkLate)); isNetworkLate {
-			nextSurvey = periodic.After(lateSurveyPause)
+		d.applyVerdict(startTime, d.confirmVerdict(result))
+		if pause := d.options.Delay.Extend(time.Now(), 0, netdelay.DatagramRoundTrips); pause > 0 {
+			nextSurvey = time.After(surveyInterval + pause)
 		}
 		select {
 		case <-ctx.Done():
@@ -195,7 +198,7 @@ func (d *Detector) makeSurvey(current *membership.Snapshot) *survey {
 	}
 	d.electorate.Store(newElectorate(relays, selfID))
 	return &survey{
-		census: newCensus(&d.answers, d.electorate.Load()), caller: d.options.Caller,
+		census: newCensus(d.options.Members, d.electorate.Load()), caller: d.options.Caller, delay: d.options.Delay,
 		needsContact: !d.hasHadContact, acceptsSample: !d.isIsolated,
 		proberAddresses: slices.Concat(d.options.StoreAddresses,
 			drawSample(gateways, sampledProberCount), drawSample(d.options.RemoteAddresses, sampledProberCount)),
@@ -210,10 +213,10 @@ func drawSample[Element any](elements []Element, maxCount int) (sample []Element
 }
 
 // confirmVerdict returns result, or verdictIndirectContact for one of the first failures in a late network.
-func (d *Detector) confirmVerdict(result verdict, isNetworkLate bool) verdict {
+func (d *Detector) confirmVerdict(result verdict) verdict {
 	if result != verdictPartitioned && result != verdictNoContact {
 		d.failureCount = 0
-	} else if d.failureCount++; isNetworkLate && !d.isIsolated && d.failureCount < lateFailureCount {
+	} else if d.failureCount++; d.options.Delay.GetDelay(time.Now()) > 0 && !d.isIsolated && d.failureCount < lateFailureCount {
 		// Gossip may remove the other side before the last failure, and the rest would be a majority.
 		d.retentionEndTime = time.Now().Add(peerRetention)
 		return verdictIndirectContact

@@ -13,6 +13,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/ids"
+	"github.com/liverelay/liverelay/internal/support/netdelay"
 )
 
 const (
@@ -60,6 +61,7 @@ type node struct {
 	// schedulingDelay is the time.Duration that each GetSnapshot takes.
 	schedulingDelay atomic.Int64
 	hasInputBacklog atomic.Bool
+	delay           netdelay.Meter
 }
 
 func (n *node) HasInputBacklog() bool { return n.hasInputBacklog.Load() }
@@ -80,15 +82,16 @@ func (n *node) Ping(peer *membership.Member) bool {
 	if member := n.snapshot.FindMember(peer.ID); member != nil { // A registered relay's ID is the hash of its name.
 		n.pingCounts[member.ID].Add(1)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
+	ctx, cancel := n.delay.WithTimeout(context.Background(), pingTimeout, netdelay.DatagramRoundTrips)
 	defer cancel()
 	if current := n.fault.Load(); current != nil && current.dropsPings != nil && current.dropsPings(peer.Name) {
 		<-ctx.Done()
 		return false
 	}
 	if getQueueDelay := n.getQueueDelay.Load(); getQueueDelay != nil {
+		roundTrip := (*getQueueDelay)(n.member.Name) + (*getQueueDelay)(peer.Name)
 		select {
-		case <-time.After((*getQueueDelay)(n.member.Name) + (*getQueueDelay)(peer.Name)):
+		case <-time.After(roundTrip):
 		case <-ctx.Done():
 			return false
 		}
@@ -130,7 +133,7 @@ func startRegion(t *testing.T, relayCount int, initialFault *fault) (r *region, 
 		r.members = append(r.members, member)
 		r.detectors[name] = NewDetector(Options{
 			Members: relay, Caller: relay, StoreAddresses: []string{"s1", "s2", "s3"}, RemoteAddresses: []string{"x1"},
-			Logger: slog.New(slog.DiscardHandler),
+			Delay: &relay.delay, Logger: slog.New(slog.DiscardHandler),
 			OnChange: func(isIsolated bool) {
 				relay.isIsolated.Store(isIsolated)
 				relay.changeCount.Add(1)
@@ -142,9 +145,10 @@ func startRegion(t *testing.T, relayCount int, initialFault *fault) (r *region, 
 		var ctx context.Context
 		ctx, relay.kill = context.WithCancel(t.Context())
 		go r.detectors[relay.member.Name].Run(ctx)
+		go relay.sendEchoes(ctx)
 		time.Sleep(surveyInterval / time.Duration(relayCount))
 	}
-	t.Cleanup(func() { time.Sleep(time.Second) })
+	t.Cleanup(func() { time.Sleep(20 * time.Second) }) // The longest ping has then ended.
 	return r, relays
 }
 

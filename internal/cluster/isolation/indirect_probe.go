@@ -91,7 +91,8 @@ func (d *Detector) confirmMajority(maxAge time.Duration) bool {
 		majorityTime := d.majorityTime.Load()
 		return majorityTime != nil && !majorityTime.Before(minTime)
 	}
-	if !hadMajority() && d.isConnected.Load() {
+	// In a late network, the answers would miss roundInterval, and only add to the load.
+	if !hadMajority() && d.isConnected.Load() && d.options.Delay.GetDelay(time.Now()) < roundInterval {
 		_, _, _ = d.confirmations.Do("", func() (any, error) {
 			if startTime := time.Now(); newCensus(d.options.Members, d.electorate.Load()).pingAll(roundInterval) {
 				d.majorityTime.Store(&startTime)

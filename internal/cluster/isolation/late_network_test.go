@@ -1,10 +1,13 @@
 package isolation
 
 import (
+	"context"
 	"hash/crc32"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
 const (
@@ -20,6 +23,18 @@ func getQueueDelay(name string) time.Duration {
 		return 700 * time.Millisecond
 	}
 	return shortQueueDelay
+}
+
+// sendEchoes feeds the node's meter as gossip does, while the region has queues.
+func (n *node) sendEchoes(ctx context.Context) {
+	const echoInterval = 125 * time.Millisecond
+	for index := int(n.member.ID); periodic.Sleep(ctx, echoInterval); index++ {
+		peer, getQueueDelay := n.members[index%len(n.members)].Name, n.getQueueDelay.Load()
+		if getQueueDelay != nil && peer != n.member.Name && n.canCall(n.member.Name, peer) {
+			roundTrip := (*getQueueDelay)(n.member.Name) + (*getQueueDelay)(peer)
+			time.AfterFunc(roundTrip, func() { n.delay.RecordRoundTrip(time.Now(), roundTrip) })
+		}
+	}
 }
 
 // startLateRegion returns once all relays have had late answers for a while.
@@ -62,5 +77,21 @@ func TestPartitionInALateNetworkIsDetected(t *testing.T) {
 		r.fault.Store(&fault{startTime: time.Now(), isBlocked: func(from, to string) bool { return isCutOff[from] && !isCutOff[to] }})
 		time.Sleep(20 * time.Second)
 		checkIsolated(t, "after 20 s", relays, "r7 r8 r9", 1)
+	})
+}
+
+func TestRoundTripsAboveThePingTimeoutIsolateNobody(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r, relays := startRegion(t, lateRelayCount, nil)
+		startTime, startCount := time.Now(), r.countPings()
+		r.getQueueDelay.Store(new(func(string) time.Duration { return min(time.Since(startTime)/4, 2*pingTimeout) }))
+		const secondCount, maxPingRate = 30, 10
+		time.Sleep(secondCount * time.Second)
+		pingRate, callCount := (r.countPings()-startCount)/secondCount/lateRelayCount, r.callCount.Load()
+		if t.Logf("a relay gets %d pings a second, and all make %d calls", pingRate, callCount); pingRate > maxPingRate {
+			t.Errorf("expected at most %d pings", maxPingRate)
+		}
+		checkIsolated(t, "round trips of 2 s", relays, "", 0)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/support/netdelay"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 	// Indirect probes start in these rounds. The first leaves 1 s for a TLS handshake with another region, and the
 	// second leaves time for indirectProbeTimeout.
 	firstIndirectRound, secondIndirectRound = 1, 3
+	// roundTripsPerRound times the network delay extends each round, and sampleTimeout.
+	roundTripsPerRound = 3
 )
 
 // verdict is the result of a survey, as the log states it.
@@ -40,6 +43,7 @@ const (
 type survey struct {
 	*census
 	caller Caller
+	delay  *netdelay.Meter
 	// proberAddresses belong to the nodes that probe relays on this one's behalf.
 	proberAddresses []string
 	// needsContact is true if this relay has never reached another node, and so knows no other relay.
@@ -59,21 +63,22 @@ func (s *survey) run(ctx context.Context) verdict {
 	reports := make(chan []string)
 	s.growSample(min(firstSampleSize, s.countRequiredAnswers()))
 	s.sendPings(ctx)
-	s.collectAnswers(startTime.Add(sampleTimeout), reports)
+	s.collectAnswers(startTime, sampleTimeout, reports)
 	roundStartTime, sampleSize := startTime, firstSampleSize*sampleGrowthFactor
 	for round := 0; round < roundCount && !s.isDecided() && ctx.Err() == nil; {
 		// The stores would get probes from the whole region after any large failure. So the first wait for evidence.
 		isDeferred := round == firstIndirectRound && len(s.unsampled) > 0 && !s.isSignificant(len(s.unanswered))
-		if round == firstIndirectRound && !isDeferred || round == secondIndirectRound {
+		// A late network loses pings, and its rounds leave the second probes enough time.
+		if round == firstIndirectRound && !isDeferred && s.delay.GetDelay(time.Now()) == 0 || round == secondIndirectRound {
 			s.sendIndirectProbes(ctx, s.makeRequest(round, time.Since(startTime)), reports)
 		}
 		s.growSample(sampleSize)
 		s.sendPings(ctx)
-		s.collectAnswers(roundStartTime.Add(roundInterval), reports)
+		deadline := s.collectAnswers(roundStartTime, roundInterval, reports)
 		if s.needsContact && len(s.members.GetSnapshot().Members) > 1 {
 			s.hasIndirectContact = true // A seed has answered.
 		}
-		if time.Since(roundStartTime) <= roundInterval+maxRoundLateness && !s.members.HasInputBacklog() {
+		if time.Since(deadline) <= maxRoundLateness && !s.members.HasInputBacklog() {
 			if sampleSize = min(s.size, sampleSize*sampleGrowthFactor); !isDeferred {
 				round++
 			}
@@ -105,8 +110,10 @@ func (s *survey) sendIndirectProbes(ctx context.Context, request Request, report
 	}
 }
 
-// collectAnswers takes answers, from this round or an earlier one, until deadline or until they decide the survey.
-func (s *survey) collectAnswers(deadline time.Time, reports <-chan []string) {
+// collectAnswers takes answers, from this round or an earlier one, until they decide the survey or until the deadline. That is
+// duration after startTime, extended by the network delay.
+func (s *survey) collectAnswers(startTime time.Time, duration time.Duration, reports <-chan []string) (deadline time.Time) {
+	deadline = startTime.Add(duration)
 	timeout := time.NewTimer(time.Until(deadline))
 	defer timeout.Stop()
 	for !s.isDecided() {
@@ -117,9 +124,15 @@ func (s *survey) collectAnswers(deadline time.Time, reports <-chan []string) {
 			s.hasIndirectContact = true
 			s.connectedAddresses = append(s.connectedAddresses, connectedAddresses...)
 		case <-timeout.C:
-			return
+			extended := startTime.Add(s.delay.Extend(time.Now(), duration, roundTripsPerRound))
+			if !extended.After(deadline) {
+				return deadline
+			}
+			deadline = extended
+			timeout.Reset(time.Until(deadline))
 		}
 	}
+	return deadline
 }
 
 // isDecided reports whether the survey needs no further answer.

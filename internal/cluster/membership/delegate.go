@@ -6,10 +6,12 @@ import (
 	"encoding/json"
 	"log/slog"
 	"strings"
+	"time"
 
 	"github.com/hashicorp/memberlist"
 
 	"github.com/liverelay/liverelay/internal/ids"
+	"github.com/liverelay/liverelay/internal/support/netdelay"
 )
 
 // delegate receives memberlist's callbacks.
@@ -76,11 +78,26 @@ func (d delegate) NotifyLeave(node *memberlist.Node) {
 	d.counters.departures.Add(1)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if current := d.peers[id]; current.isRelocated {
+	switch current, delay := d.peers[id], d.echoes.meter.Extend(time.Now(), 0, netdelay.ConnectionRoundTrips); {
+	case current.isRelocated:
 		d.awaitAdoption(current.member)
-	} else {
+	case delay > 0 && current.node != nil && !current.hasStopped:
+		d.deferRemoval(current, delay)
+	default:
 		d.removePeer(id)
 	}
+}
+
+// deferRemoval gives a member delay to refute its death. memberlist's timeouts ignore the network's delay, and each removal and
+// return moves feeds and route links.
+func (l *List) deferRemoval(failed peer, delay time.Duration) {
+	time.AfterFunc(delay, func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		if l.peers[failed.member.ID].node == failed.node {
+			l.removePeer(failed.member.ID)
+		}
+	})
 }
 
 // removePeer requires mutex.

@@ -163,6 +163,9 @@ func (l *List) countAnsweredExchanges() (count int) {
 }
 
 func (l *List) pingAddress(peer *Member) bool {
+	if l.echoes.meter.GetDelay(time.Now()) > 0 {
+		return l.awaitEcho(peer, pingTimeout)
+	}
 	_, err := l.gossip.Ping(peer.Name, net.UDPAddrFromAddrPort(peer.GossipAddress))
 	return err == nil
 }

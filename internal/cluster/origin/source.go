@@ -94,7 +94,9 @@ func (s *Source) Update(now time.Time) {
 		s.extendAliveTime(frameTime)
 	}
 	s.enforceShowEnd()
-	s.ApplyRoute(now, s.relay.Routes.Find(s.route.Show))
+	latest := s.relay.Routes.Find(s.route.Show)
+	s.ApplyRoute(now, latest)
+	s.route.OriginDelay = latest.OriginDelay
 	if now.Sub(s.changeTime) >= finalFrameRetention {
 		s.clearUnlessLive(now)
 	}

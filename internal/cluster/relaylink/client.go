@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/support/netdelay"
 	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -16,7 +17,9 @@ type ClientOptions struct {
 	Keyring *auth.Keyring
 	Output  udpio.Output
 	// Wake makes the Client's goroutine call Poll.
-	Wake   func()
+	Wake func()
+	// Delay, if set, extends the timeouts and the intervals of repeated requests.
+	Delay  *netdelay.Meter
 	Logger *slog.Logger
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/crypto/dtls13"
 	"github.com/liverelay/liverelay/internal/crypto/srtp"
+	"github.com/liverelay/liverelay/internal/support/netdelay"
 	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -27,6 +28,7 @@ type clientConnection struct {
 	key    connectionKey
 	// handshake is replaced by channel when the server flight arrives.
 	handshake *dtls13.Client
+	hello     requestTimer
 	channel   *channel
 	received  receivedPackets
 
@@ -35,7 +37,7 @@ type clientConnection struct {
 	// closedIDs belong to subscriptions that the parent may still hold.
 	closedIDs map[subscriptionID]struct{}
 
-	// deadline is the time of the next poll, and expiry that at which the parent's silence closes the connection.
+	// deadline is the time of the next poll, and expiry that at which the parent's silence closes the connection in a timely network.
 	deadline, expiry time.Time
 	// lastUseTime is when the connection last had a subscription, and keepaliveTime when they last got a keepalive.
 	lastUseTime, keepaliveTime time.Time
@@ -59,7 +61,7 @@ func newClientConnection(now time.Time, client *Client, parent netip.AddrPort) *
 func (c *clientConnection) addSubscription(now time.Time, subscription *Subscription) {
 	c.lastID++
 	subscription.id = c.lastID
-	subscription.nextRecordTime = now
+	subscription.requestTimer = requestTimer{}
 	c.subscriptions[subscription.id] = subscription
 	c.expiry = transport.PickEarlier(c.expiry, now.Add(silenceTimeout))
 	c.lastUseTime = now
@@ -155,15 +157,19 @@ func (c *clientConnection) poll(now time.Time) {
 			c.endSubscription(now, subscription)
 		}
 	}
+	delay := c.client.options.Delay
+	expiry := c.expiry.Add(delay.Extend(now, 0, netdelay.DatagramRoundTrips))
 	isUnused := now.Sub(c.lastUseTime) >= unusedTimeout
-	if isUnused || !now.Before(c.expiry) || c.key.checkState(c.client.options.Keyring) == keyRetired {
+	if isUnused || !now.Before(expiry) || c.key.checkState(c.client.options.Keyring) == keyRetired {
 		c.close(now)
 		return
 	}
 	interval := chooseKeepaliveInterval(len(c.subscriptions) + len(c.closedIDs))
-	c.deadline = transport.PickEarlier(now.Add(interval), c.expiry)
+	c.deadline = transport.PickEarlier(now.Add(interval), expiry)
 	if c.handshake != nil {
-		udpio.WriteDatagram(c.client.options.Output, c.path, buildHandshakeDatagram(c.key.id, c.handshake.GetHello()))
+		if c.hello.takeTransmission(now, delay) {
+			udpio.WriteDatagram(c.client.options.Output, c.path, buildHandshakeDatagram(c.key.id, c.handshake.GetHello()))
+		}
 		return
 	}
 	c.acknowledgementBuffer = c.received.appendAcknowledgement(c.acknowledgementBuffer[:0], now)
@@ -181,7 +187,7 @@ func (c *clientConnection) writeSubscriptionRecords(now time.Time) {
 	// IDs ascend, so the parent serves requests in the order of their Subscribe calls.
 	for _, id := range slices.Sorted(maps.Keys(c.subscriptions)) {
 		subscription := c.subscriptions[id]
-		due, err := subscription.takeDueRecord(now)
+		due, err := subscription.takeDueRecord(now, c.client.options.Delay)
 		if err != nil {
 			c.client.options.Logger.Error("show and node token do not fit a packet",
 				"show", subscription.request.Show, "token_size", len(subscription.request.Token), "error", err)

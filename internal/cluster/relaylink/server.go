@@ -9,6 +9,7 @@ import (
 	"github.com/liverelay/liverelay/internal/crypto/dtls13"
 	"github.com/liverelay/liverelay/internal/crypto/srtp"
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/support/netdelay"
 	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -48,6 +49,8 @@ type ServerOptions struct {
 	// OpenSource checks the node token of a child at path. An error refuses the subscription.
 	OpenSource func(path udpio.Path, show, token string) (Source, error)
 	Metrics    *Metrics
+	// Delay, if set, extends the timeout of a connection.
+	Delay *netdelay.Meter
 	// Seed varies the times of the sends.
 	Seed uint64
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/support/netdelay"
 	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
@@ -103,11 +104,12 @@ func (c *serverConnection) admitSubscription(now time.Time, subscription *served
 func (c *serverConnection) poll(now time.Time) {
 	silence := now.Sub(c.receiveTime)
 	isKeyUsable := c.key.checkState(c.server.options.Keyring) != keyRetired && c.packets.channel.sender.Err() == nil
-	if silence >= connectionTimeout || !isKeyUsable {
+	timeout := c.server.options.Delay.Extend(now, connectionTimeout, netdelay.DatagramRoundTrips)
+	if silence >= timeout || !isKeyUsable {
 		c.close(now)
 		return
 	}
-	c.deadline = c.receiveTime.Add(connectionTimeout)
+	c.deadline = c.receiveTime.Add(timeout)
 	if c.serverFlight != nil {
 		return
 	}

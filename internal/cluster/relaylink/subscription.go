@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/support/netdelay"
 )
 
 // Subscriber gets what a parent sends for one show. The Client's goroutine calls it.
@@ -46,7 +47,8 @@ type Subscription struct {
 	// Only the Client's goroutine uses the rest.
 	id                  subscriptionID
 	isAnswered          bool
-	nextRecordTime      time.Time
+	requestTimer        requestTimer
+	nextUpdateTime      time.Time
 	reportedViewerCount uint32
 	assemblers          [media.TrackCount]assembler
 }
@@ -79,18 +81,18 @@ func (s *Subscription) handleWithdrawal(now time.Time, body []byte) {
 }
 
 // takeDueRecord returns the record that the parent should get now. Its body is nil if there is none.
-func (s *Subscription) takeDueRecord(now time.Time) (record, error) {
+func (s *Subscription) takeDueRecord(now time.Time, delay *netdelay.Meter) (record, error) {
 	viewerCount := uint32(s.request.Subscriber.ViewerCount())
 	hasChanged := viewerCount != s.reportedViewerCount || s.keyframeRequests.Load() != 0
-	if isDue := !now.Before(s.nextRecordTime) || (s.isAnswered && hasChanged); !isDue {
+	if s.isAnswered && !hasChanged && now.Before(s.nextUpdateTime) || !s.isAnswered && !s.requestTimer.takeTransmission(now, delay) {
 		return record{}, nil
 	}
 	s.reportedViewerCount = viewerCount
 	if s.isAnswered {
-		s.nextRecordTime = now.Add(refreshInterval)
+		s.nextUpdateTime = now.Add(refreshInterval)
 		return record{recordUpdate, s.id, update{viewerCount, uint8(s.keyframeRequests.Swap(0))}.encode()}, nil
 	}
-	s.nextRecordTime = now.Add(keepaliveInterval)
+	s.nextUpdateTime = now.Add(keepaliveInterval)
 	request := subscribeRequest{viewerCount: viewerCount, show: s.request.Show, token: s.request.Token}
 	for track := range media.Track(media.TrackCount) {
 		if latest := s.request.Stream.GetLatest(track); latest != nil {

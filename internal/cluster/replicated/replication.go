@@ -124,7 +124,7 @@ func (l *Log[K, E]) followNode(
 			if retryDelay < maxRetryDelay && 2*retryDelay >= maxRetryDelay {
 				l.options.Logger.Warn("cannot follow the log of a node", "address", address, "error", err)
 			}
-			periodic.Sleep(ctx, retryDelay)
+			periodic.Sleep(ctx, l.options.RPCClient.GetDelayMeter().Extend(time.Now(), retryDelay, 1))
 			retryDelay = min(2*retryDelay, maxRetryDelay)
 			continue
 		}

@@ -1,6 +1,7 @@
 package replicated
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
@@ -25,6 +28,9 @@ const (
 	repairSourceCount = 4
 	// searchSourceCount applies instead while the node knows no source that answers, or has lost its lease.
 	searchSourceCount = 16
+	// lateSourceCount applies instead in a late network, which also makes the stores late. Its sources are the same in each
+	// round, because each new one needs a connection.
+	lateSourceCount = 2
 	// maxConcurrentCopies bounds the pages in memory to about 32 MB.
 	maxConcurrentCopies = 32
 	// memberCallTimeout allows the three round trips of a first call to another region.
@@ -170,6 +176,12 @@ func (l *Log[K, E]) copyMembers(
 	if index := copied.findBestSource(addresses); index >= 0 && l.IsCurrent() {
 		addresses[0], addresses[index] = addresses[index], addresses[0]
 		sourceCount = repairSourceCount
+	}
+	if l.options.RPCClient.GetDelayMeter().GetDelay(time.Now()) > 0 {
+		order := rendezvous.HashShow(l.instance)
+		score := func(address string) uint64 { return order.Score(ids.DeriveRelayID(address)) }
+		slices.SortFunc(addresses, func(a, b string) int { return cmp.Compare(score(a), score(b)) })
+		sourceCount = lateSourceCount
 	}
 	copied.removeSources()
 	positions := make(map[string]*transfer, len(addresses))

@@ -16,9 +16,9 @@ type batch struct {
 }
 
 type originUpdate struct {
-	ID       OriginID
-	Sequence uint64
-	Silence  time.Duration
+	ID             OriginID
+	Sequence       uint64
+	Silence, Delay time.Duration
 	// Description is nil if the receiver has it.
 	Description *Origin
 }
@@ -97,7 +97,7 @@ func (t *Table) takeBatch(now time.Time, receiver *peer) (taken batch) {
 	}
 	for id := range receiver.changedOrigins {
 		if origin, sequence := t.origins[id], receiver.sequences[id]; origin != nil && origin.sequence > sequence {
-			update := originUpdate{ID: id, Sequence: origin.sequence, Silence: now.Sub(origin.aliveTime)}
+			update := originUpdate{ID: id, Sequence: origin.sequence, Silence: now.Sub(origin.aliveTime), Delay: origin.delay}
 			if sequence == 0 {
 				update.Description = origin.Origin
 			}
@@ -134,6 +134,7 @@ func (t *Table) mergeBatch(now time.Time, sender *peer, received *batch) (change
 			t.origins[update.ID] = &originState{Origin: update.Description}
 		}
 		if origin := t.origins[update.ID]; update.Sequence > origin.sequence {
+			origin.delay = update.Delay
 			t.advanceOrigin(origin, update.Sequence, now.Add(-update.Silence))
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/rendezvous"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/support/netdelay"
 	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
@@ -42,6 +43,7 @@ type Options struct {
 type Exchange struct {
 	table   *Table
 	options Options
+	delay   *netdelay.Meter
 	// lifetime ends when Run returns.
 	lifetime      context.Context
 	endLifetime   context.CancelFunc
@@ -62,6 +64,7 @@ type Exchange struct {
 func NewExchange(table *Table, options Options) *Exchange {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	e := &Exchange{table: table, options: options, remote: map[string]*follower{}, workSemaphore: make(chan struct{}, 1)}
+	e.delay = options.RPCClient.GetDelayMeter()
 	e.lifetime, e.endLifetime = context.WithCancel(context.Background())
 	e.local = newFollower(e, failoverDelay, localLinkTimeout)
 	for region := range options.PeerRegions {
@@ -80,7 +83,7 @@ func (e *Exchange) RegisterHandlers(mux *http.ServeMux) {
 // Run maintains this node's links and heartbeats until ctx ends.
 func (e *Exchange) Run(ctx context.Context) {
 	defer e.endLifetime()
-	go periodic.Run(ctx, HeartbeatInterval, func() { e.table.recordHeartbeat(time.Now()) })
+	go periodic.Run(ctx, HeartbeatInterval, func() { e.table.recordHeartbeat(time.Now(), e.delay.GetDelay(time.Now())) })
 	go periodic.Run(ctx, sweepInterval, func() { e.table.removeExpired(time.Now()) })
 	periodic.Run(ctx, updateInterval, func() {
 		e.mutex.Lock()

@@ -17,6 +17,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/rpc/rpctest"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/support/netdelay"
 )
 
 const (
@@ -33,6 +34,8 @@ type testFleet struct {
 	network rpctest.Network
 	regions [][]*testNode
 	isCut   atomic.Pointer[func(from, to string) bool]
+	// getQueueDelay, if set, returns what a node adds to the delay of all that it sends.
+	getQueueDelay atomic.Pointer[func(address string) time.Duration]
 }
 
 type testNode struct {
@@ -42,6 +45,7 @@ type testNode struct {
 	snapshot *membership.Snapshot
 	endpoint *rpctest.Node
 	exchange *Exchange
+	delay    netdelay.Meter
 	ctx      context.Context
 	kill     context.CancelFunc
 }
@@ -73,10 +77,14 @@ func runFleet(t *testing.T, regionSizes []int, test func(f *testFleet)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &testFleet{T: t, regions: make([][]*testNode, len(regionSizes))}
 		f.network.GetDelay = func(from, to string) time.Duration {
+			delay := backboneDelay
 			if parseRegion(from) == parseRegion(to) {
-				return localDelay
+				delay = localDelay
 			}
-			return backboneDelay
+			if getQueueDelay := f.getQueueDelay.Load(); getQueueDelay != nil {
+				delay += (*getQueueDelay)(from)
+			}
+			return delay
 		}
 		f.network.IsCut = func(from, to string) bool {
 			isCut := f.isCut.Load()
@@ -104,6 +112,7 @@ func (f *testFleet) startNode(self membership.Member, snapshot *membership.Snaps
 	n := &testNode{Table: NewTable(self), self: self, snapshot: snapshot}
 	n.ctx, n.kill = context.WithCancel(f.Context())
 	n.endpoint = f.network.AddNode(n.ctx, self.NodeAddress)
+	n.endpoint.Client.SetDelayMeter(&n.delay)
 	peerRegions := map[string][]string{}
 	for regionIndex := range f.regions {
 		for _, peer := range makeMembers(regionIndex, peerCount) {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/support/netdelay"
 )
 
 const (
@@ -73,7 +75,7 @@ func (f *follower) update(now time.Time, candidates []string, higherCount int) (
 	if linkedIndex >= 0 && linkedIndex < higherCount {
 		spacing = linkedRetrySpacing
 	}
-	if now.Sub(f.retryTime) >= spacing {
+	if now.Sub(f.retryTime) >= f.exchange.delay.Extend(now, spacing, netdelay.DatagramRoundTrips) {
 		f.retryOldestFailure(now, candidates[:activeIndex])
 	}
 	return activeIndex
@@ -89,7 +91,8 @@ func (f *follower) openUntilActive(now time.Time, candidates []string) int {
 			f.openLink(now, address, present)
 		}
 		// The retry of a failed candidate does not hold back the next.
-		isAwaited := present.state == attemptOpening && present.retryDelay == 0 && now.Sub(present.changeTime) < f.failoverDelay
+		isAwaited := present.state == attemptOpening && present.retryDelay == 0 &&
+			now.Sub(present.changeTime) < f.exchange.delay.Extend(now, f.failoverDelay, netdelay.ConnectionRoundTrips)
 		if isAwaited || present.state == attemptAnswered || present.state == attemptLinked {
 			return index
 		}
@@ -132,9 +135,11 @@ func (f *follower) openLink(now time.Time, address string, opened *attempt) {
 	}
 	go func() {
 		defer cancel()
-		openTimer := time.AfterFunc(max(remoteLinkTimeout, 3*f.failoverDelay), cancel)
+		opening, stopTimer := e.delay.WithTimeout(ctx, max(remoteLinkTimeout, 3*f.failoverDelay), netdelay.ConnectionRoundTrips)
+		defer stopTimer()
+		ignoreTimeout := context.AfterFunc(opening, cancel)
 		stream, err := e.options.RPCClient.OpenStream(ctx, address, streamPath)
-		if openTimer.Stop(); err == nil {
+		if ignoreTimeout(); err == nil {
 			err = e.runLink(ctx, stream, f.timeout, setState)
 		}
 		e.options.Logger.Debug("route link has ended", "address", address, "error", err)

@@ -95,6 +95,8 @@ type Entry struct {
 	StartTime time.Time
 	// AliveTime is the latest time at which the connection is known to have been the source.
 	AliveTime time.Time
+	// OriginDelay is the network delay that the origin has measured at AliveTime.
+	OriginDelay time.Duration
 }
 
 // IsLive reports whether the route's connection is still the source, as far as this node knows.
@@ -129,5 +131,5 @@ func (e *Entry) MakeAnnouncement(now time.Time) Announcement {
 
 // MakeEntry reverses MakeAnnouncement.
 func (a *Announcement) MakeEntry(now time.Time) Entry {
-	return Entry{a.Route, now.Add(-a.Age), now.Add(-a.Silence)}
+	return Entry{Route: a.Route, StartTime: now.Add(-a.Age), AliveTime: now.Add(-a.Silence)}
 }

@@ -26,6 +26,8 @@ type originState struct {
 	*Origin
 	sequence  uint64
 	aliveTime time.Time
+	// delay is the origin's own network delay at its latest heartbeat.
+	delay time.Duration
 	// openRouteCount counts the origin's routes in the table that have not ended.
 	openRouteCount int
 }
@@ -63,7 +65,8 @@ func (t *Table) Find(show string) Entry {
 func (t *Table) addAliveTime(stored *Entry) Entry {
 	entry := *stored
 	if !entry.HasEnded {
-		entry.AliveTime = t.origins[entry.Origin.ID].aliveTime
+		origin := t.origins[entry.Origin.ID]
+		entry.AliveTime, entry.OriginDelay = origin.aliveTime, origin.delay
 	}
 	return entry
 }
@@ -117,11 +120,12 @@ func (t *Table) Publish(now time.Time, entry Entry) Entry {
 }
 
 // recordHeartbeat does nothing before the first Publish. The heartbeat leaves with each link's next keepalive.
-func (t *Table) recordHeartbeat(now time.Time) {
+func (t *Table) recordHeartbeat(now time.Time, delay time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.self != nil && t.origins[t.self.ID] != nil {
 		self := t.origins[t.self.ID]
+		self.delay = delay
 		t.advanceOrigin(self, self.sequence+1, now)
 	}
 }

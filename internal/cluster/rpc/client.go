@@ -10,6 +10,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/support/netdelay"
 )
 
 const (
@@ -19,37 +21,48 @@ const (
 	idleTimeout    = 90 * time.Second
 	// A connection to a silently failed peer is closed after pingInterval plus connectTimeout.
 	pingInterval = 2 * time.Second
+	// maxPingTimeout exceeds that time in the latest network.
+	maxPingTimeout = time.Minute
 )
 
 // Client holds one connection per peer. It is safe for concurrent use.
 type Client struct {
 	transport, streamTransport http.RoundTripper
+	delay                      *netdelay.Meter
 }
 
 // NewClient returns a client that authenticates with tlsConfig.
 func NewClient(tlsConfig *tls.Config) *Client {
-	makeDialer := func(protocol string) func(context.Context, string, string) (net.Conn, error) {
+	client := &Client{}
+	makeDialer := func(protocol string, idleTimeout time.Duration) func(context.Context, string, string) (net.Conn, error) {
 		tlsConfig := tlsConfig.Clone()
 		tlsConfig.NextProtos = []string{protocol}
 		return func(ctx context.Context, _, address string) (net.Conn, error) {
-			return dialWatchedConn(ctx, address, tlsConfig)
+			return client.dialWatchedConn(ctx, address, tlsConfig, idleTimeout)
 		}
 	}
 	// HTTP/2 has no upgrade.
-	streamTransport := &http.Transport{DialTLSContext: makeDialer("http/1.1"), IdleConnTimeout: connectTimeout}
-	return &Client{streamTransport: prefixTransport{streamTransport}, transport: prefixTransport{&http.Transport{
-		DialTLSContext:    makeDialer("h2"),
+	client.streamTransport = prefixTransport{&http.Transport{DialTLSContext: makeDialer("http/1.1", 0), IdleConnTimeout: connectTimeout}}
+	client.transport = prefixTransport{&http.Transport{
+		DialTLSContext:    makeDialer("h2", pingInterval+connectTimeout),
 		IdleConnTimeout:   idleTimeout,
 		ForceAttemptHTTP2: true,
 		// Without a limit, each call that starts before the first handshake ends dials as well.
 		MaxConnsPerHost: 4,
-		HTTP2:           &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: connectTimeout},
-	}}}
+		HTTP2:           &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: maxPingTimeout},
+	}}
+	return client
 }
+
+// SetDelayMeter makes the timeouts of connections and streams follow delay. It must precede all other calls.
+func (c *Client) SetDelayMeter(delay *netdelay.Meter) { c.delay = delay }
+
+// GetDelayMeter returns the argument of SetDelayMeter, or nil.
+func (c *Client) GetDelayMeter() *netdelay.Meter { return c.delay }
 
 // NewClientWithTransport returns a client on a simulated network. It authenticates nobody.
 func NewClientWithTransport(transport http.RoundTripper) *Client {
-	return &Client{transport, transport}
+	return &Client{transport: transport, streamTransport: transport}
 }
 
 // Close closes the connections that carry no call.

@@ -7,11 +7,13 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/support/netdelay"
 )
 
 // streamProtocol is the Upgrade token (RFC 9110 7.8) of a Stream. Each stream's path has the version of its messages.
@@ -25,9 +27,8 @@ const MaxStreamMessageSize = 256 << 20
 type Stream struct {
 	conn   io.ReadWriteCloser
 	reader *bufio.Reader
-	// idleTimer closes conn, and runs only during Receive.
-	idleTimer   *time.Timer
-	idleTimeout time.Duration
+	// input is the source of reader.
+	input       *netdelay.IdleReader
 	stopClosing func() bool
 
 	// writeSemaphore has an item during a write. Waiting for a sync.Mutex would stop the clock of a simulation.
@@ -35,32 +36,18 @@ type Stream struct {
 }
 
 // newStream returns a Stream that reads input, and closes conn when ctx ends.
-func newStream(ctx context.Context, conn io.ReadWriteCloser, input io.Reader) *Stream {
+func newStream(ctx context.Context, conn io.ReadWriteCloser, input io.Reader, delay *netdelay.Meter) *Stream {
 	closeConn := func() { _ = conn.Close() }
-	s := &Stream{conn: conn, idleTimer: time.AfterFunc(time.Hour, closeConn), stopClosing: context.AfterFunc(ctx, closeConn)}
-	s.idleTimer.Stop()
-	s.writeSemaphore = make(chan struct{}, 1)
-	s.reader = bufio.NewReader(idleReader{s, input})
-	return s
-}
-
-type idleReader struct {
-	stream *Stream
-	input  io.Reader
-}
-
-func (r idleReader) Read(buffer []byte) (int, error) {
-	r.stream.idleTimer.Reset(r.stream.idleTimeout)
-	size, err := r.input.Read(buffer)
-	if hasFired := !r.stream.idleTimer.Stop(); hasFired {
-		return size, fmt.Errorf("the peer has sent nothing for %v", r.stream.idleTimeout)
+	idleReader := delay.NewIdleReader(input, 0, closeConn)
+	return &Stream{
+		conn: conn, reader: bufio.NewReader(idleReader), input: idleReader, stopClosing: context.AfterFunc(ctx, closeConn),
+		writeSemaphore: make(chan struct{}, 1),
 	}
-	return size, err
 }
 
 // OpenStream connects to the handler at path on the node at address. The stream closes when ctx ends.
 func (c *Client) OpenStream(ctx context.Context, address, path string) (*Stream, error) {
-	openContext, cancel := context.WithTimeout(ctx, 2*connectTimeout)
+	openContext, cancel := c.delay.WithTimeout(ctx, 2*connectTimeout, netdelay.ConnectionRoundTrips)
 	defer cancel()
 	request, err := http.NewRequestWithContext(openContext, http.MethodGet, "https://"+address+path, nil)
 	if err != nil {
@@ -76,7 +63,16 @@ func (c *Client) OpenStream(ctx context.Context, address, path string) (*Stream,
 		_ = response.Body.Close()
 		return nil, NewError(response.StatusCode, "open stream %s%s: %s", address, path, http.StatusText(response.StatusCode))
 	}
-	return newStream(ctx, conn, conn), nil
+	return newStream(ctx, conn, conn, c.delay), nil
+}
+
+type delayMeterKey struct{}
+
+// SetDelayMeter makes the timeouts of the streams that server accepts follow delay. It must precede the server's start.
+func SetDelayMeter(server *http.Server, delay *netdelay.Meter) {
+	server.BaseContext = func(net.Listener) context.Context {
+		return context.WithValue(context.Background(), delayMeterKey{}, delay)
+	}
 }
 
 // HandleStream registers serve at path. The stream closes when serve returns. http.Server.Shutdown does not close it, so
@@ -88,7 +84,8 @@ func HandleStream(mux *http.ServeMux, path string, serve func(*Stream)) {
 			WriteJSON(writer, http.StatusUpgradeRequired, &Error{Message: err.Error()})
 			return
 		}
-		stream := newStream(context.Background(), conn, buffers.Reader)
+		delay, _ := request.Context().Value(delayMeterKey{}).(*netdelay.Meter)
+		stream := newStream(context.Background(), conn, buffers.Reader, delay)
 		defer stream.Close()
 		if server, hasServer := request.Context().Value(http.ServerContextKey).(*http.Server); hasServer {
 			ctx, stopWatch := context.WithCancel(context.Background())
@@ -118,9 +115,9 @@ func (s *Stream) Send(messages ...[]byte) error {
 }
 
 // Receive returns the next message, which the caller owns. It closes the stream if no byte arrives for idleTimeout, so a
-// large message may take longer than that.
+// large message may take longer than that. The node's network delay extends idleTimeout.
 func (s *Stream) Receive(idleTimeout time.Duration) ([]byte, error) {
-	s.idleTimeout = idleTimeout
+	s.input.Timeout = idleTimeout
 	size, err := binary.ReadUvarint(s.reader)
 	if err != nil {
 		return nil, err

@@ -50,7 +50,7 @@ func (s *Server) NewHandler(owner *shard.Shard) *Handler {
 	handler.Initialize(owner, handler, shard.KindChildRelay, "")
 	handler.links = relaylink.NewServer(relaylink.ServerOptions{
 		Keyring: s.keyring, Output: owner.Conn(), OpenSource: handler.openSubscription, Metrics: s.metrics,
-		Seed: rand.Uint64(),
+		Delay: s.group.Cascade.GetDelayMeter(), Seed: rand.Uint64(),
 	})
 	s.handlers = append(s.handlers, handler)
 	return handler

@@ -14,6 +14,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/shows/state"
 	"github.com/liverelay/liverelay/internal/shows/succession"
+	"github.com/liverelay/liverelay/internal/support/netdelay"
 	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
@@ -182,7 +183,7 @@ func (c *Client) checkHeartbeat(now time.Time) bool {
 		if c.sessionCount > largeFleetSize {
 			timeout = min(max(timeout, 3*c.pingDuration), maxPingTimeout)
 		}
-		return now.Sub(c.pingTime) < timeout
+		return now.Sub(c.pingTime) < c.options.RPCClient.GetDelayMeter().Extend(now, timeout, netdelay.ConnectionRoundTrips)
 	case isBusy || now.Sub(c.pingTime) > idleHeartbeatInterval-heartbeatInterval/2:
 		c.queuePing(now)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/shows/state"
+	"github.com/liverelay/liverelay/internal/support/netdelay"
 	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
@@ -64,7 +65,7 @@ func (c *Client) findLeader(ctx context.Context, previousAddress string) *voterS
 		case <-nextVoterTimer.C:
 			if len(remaining) > 0 {
 				addVoter(remaining[0])
-				nextVoterTimer.Reset(s.spacing)
+				nextVoterTimer.Reset(c.options.RPCClient.GetDelayMeter().Extend(time.Now(), s.spacing, netdelay.DatagramRoundTrips))
 			}
 		case received := <-s.redirects:
 			if index := received.LeaderIndex; index != nil && *index < uint(len(c.options.Voters)) {
@@ -86,7 +87,8 @@ func (c *Client) findLeader(ctx context.Context, previousAddress string) *voterS
 func (s *leaderSearch) dialVoter(address string) {
 	for delay := max(minRedialDelay, s.spacing); s.ctx.Err() == nil; delay = min(2*delay, maxRedialDelay) {
 		attempt, endAttempt := context.WithCancel(s.ctx)
-		timer, nextAttemptTime := time.AfterFunc(redialInterval+4*s.spacing, endAttempt), time.Now().Add(delay/2+rand.N(delay/2))
+		interval := s.options.RPCClient.GetDelayMeter().Extend(time.Now(), redialInterval+4*s.spacing, netdelay.ConnectionRoundTrips)
+		timer, nextAttemptTime := time.AfterFunc(interval, endAttempt), time.Now().Add(delay/2+rand.N(delay/2))
 		go func() {
 			defer endAttempt()
 			s.waitAtVoter(address, func() { timer.Stop() })

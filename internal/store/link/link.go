@@ -18,6 +18,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/store/protocol"
+	"github.com/liverelay/liverelay/internal/support/netdelay"
 	"github.com/liverelay/liverelay/internal/support/periodic"
 )
 
@@ -30,6 +31,8 @@ const (
 	idleTimeout = 4 * KeepaliveInterval
 	// redialInterval is the mean delay between connection attempts.
 	redialInterval = 50 * time.Millisecond
+	// servedIdleTimeout only frees a connection. A store has no delay meter, so it leaves the decision to the dialer.
+	servedIdleTimeout = 10 * idleTimeout
 )
 
 // WakeSignal wakes one goroutine. Signals coalesce.
@@ -98,8 +101,15 @@ func ExchangeFrames(
 	queue *SendQueue,
 	handleMessage func([]byte) error,
 ) error {
+	input := new(netdelay.Meter).NewIdleReader(conn, servedIdleTimeout, func() { conn.NetConn().Close() })
+	return exchangeFrames(ctx, conn, input, tlsConfig, queue, handleMessage)
+}
+
+func exchangeFrames(
+	ctx context.Context, conn *tls.Conn, input io.Reader, tlsConfig *tls.Config, queue *SendQueue, handleMessage func([]byte) error,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return readFrames(conn, handleMessage) })
+	group.Go(func() error { return readFrames(input, handleMessage) })
 	group.Go(func() error { return writeFrames(ctx, conn, queue) })
 	go auth.CloseWhenUntrusted(ctx, conn, tlsConfig)
 	<-ctx.Done()
@@ -107,13 +117,10 @@ func ExchangeFrames(
 	return group.Wait()
 }
 
-func readFrames(conn net.Conn, handleMessage func([]byte) error) error {
-	reader := bufio.NewReader(conn)
+func readFrames(input io.Reader, handleMessage func([]byte) error) error {
+	reader := bufio.NewReader(input)
 	var header [4]byte
 	for {
-		if err := conn.SetReadDeadline(time.Now().Add(idleTimeout)); err != nil {
-			return err
-		}
 		if _, err := io.ReadFull(reader, header[:]); err != nil {
 			return err
 		}
@@ -159,6 +166,8 @@ type Link struct {
 	TLSConfig *tls.Config
 	Logger    *slog.Logger
 	Queue     *SendQueue
+	// Delay, if set, extends the timeouts and the time between attempts.
+	Delay *netdelay.Meter
 	// OnDialed reports each connection attempt. Messages queued earlier have been discarded.
 	OnDialed      func(isConnected bool)
 	HandleMessage func(message []byte) error
@@ -167,15 +176,20 @@ type Link struct {
 // MaintainConnection dials, and redials after each failure, until ctx ends.
 func (l *Link) MaintainConnection(ctx context.Context) {
 	const warningInterval = 10 * time.Second
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: idleTimeout}, Config: l.TLSConfig}
+	dialer := tls.Dialer{Config: l.TLSConfig}
 	var lastWarningTime time.Time
 	for ctx.Err() == nil {
-		redial := time.After(redialInterval/2 + rand.N(redialInterval))
-		conn, err := dialer.DialContext(ctx, "tcp", l.Address)
+		interval := l.Delay.Extend(time.Now(), redialInterval, netdelay.DatagramRoundTrips)
+		redial := time.After(interval/2 + rand.N(interval))
+		dialContext, cancel := l.Delay.WithTimeout(ctx, idleTimeout, netdelay.ConnectionRoundTrips)
+		conn, err := dialer.DialContext(dialContext, "tcp", l.Address)
+		cancel()
 		l.Queue.takeFrames(nil)
 		l.OnDialed(err == nil)
 		if err == nil {
-			err = ExchangeFrames(ctx, conn.(*tls.Conn), l.TLSConfig, l.Queue, l.HandleMessage)
+			tlsConn := conn.(*tls.Conn)
+			input := l.Delay.NewIdleReader(conn, idleTimeout, func() { tlsConn.NetConn().Close() })
+			err = exchangeFrames(ctx, tlsConn, input, l.TLSConfig, l.Queue, l.HandleMessage)
 		}
 		if ctx.Err() == nil && time.Since(lastWarningTime) > warningInterval {
 			lastWarningTime = time.Now()

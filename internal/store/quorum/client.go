@@ -11,6 +11,7 @@ import (
 	"github.com/liverelay/liverelay/internal/store"
 	"github.com/liverelay/liverelay/internal/store/link"
 	"github.com/liverelay/liverelay/internal/store/protocol"
+	"github.com/liverelay/liverelay/internal/support/netdelay"
 )
 
 const (
@@ -26,6 +27,8 @@ type ClientOptions struct {
 	TLSConfig *tls.Config
 	Timeout   time.Duration // Defaults to DefaultTimeout.
 	Logger    *slog.Logger  // Defaults to slog.Default().
+	// Delay, if set, extends the timeouts of the connections.
+	Delay *netdelay.Meter
 }
 
 // Client is the TicketStore that a relay uses. Calls make progress only while Run runs.
@@ -54,6 +57,7 @@ func NewClient(options ClientOptions) *Client {
 			TLSConfig: options.TLSConfig,
 			Logger:    cmp.Or(options.Logger, slog.Default()),
 			Queue:     link.NewSendQueue(),
+			Delay:     options.Delay,
 			OnDialed:  func(isConnected bool) { c.setConnected(replicaIndex, isConnected) },
 			HandleMessage: func(message []byte) (err error) {
 				c.updateQuorum(func(now time.Time) {
