@@ -70,9 +70,11 @@ type uplinkSimulation struct {
 	bottleneck *link.Bottleneck
 	routeDelay time.Duration
 	isBlocked  bool
-	bitrates   []int
-	pauseCount int
-	tracks     [media.TrackCount]phoneencoder.Track
+	// isFirstLayerStopped omits that layer's video and the audio.
+	isFirstLayerStopped bool
+	bitrates            []int
+	pauseCount          int
+	tracks              [media.TrackCount]phoneencoder.Track
 }
 
 // newUplinkSimulation fixes the encoders at their maximum unless isAdaptive.
@@ -143,7 +145,11 @@ func (s *uplinkSimulation) runFor(duration time.Duration) (startTime time.Time) 
 			}
 			side.datagrams = nil
 		}
-		s.encoder.EncodeFrames(s.now, func(layer int, frame *media.Frame) { s.queues[layer].WriteFrame(frame) })
+		s.encoder.EncodeFrames(s.now, func(layer int, frame *media.Frame) {
+			if layer > 0 || !s.isFirstLayerStopped {
+				s.queues[layer].WriteFrame(frame)
+			}
+		})
 	}
 	return startTime
 }
@@ -260,6 +266,18 @@ func TestFixedEncoderCatchesUpAfterADip(t *testing.T) {
 	video := &s.tracks[media.FirstVideoTrack]
 	if startTime := s.runFor(3 * time.Second); video.Since(startTime).GetDelay(1) > 400*millisecond {
 		t.Errorf("the delay after the dip is %v, expected at most 400 ms", video.Since(startTime).GetDelay(1))
+	}
+}
+
+func TestLayersContinueWithoutAudioAndTheFirstLayer(t *testing.T) {
+	s := newUplinkSimulation(t, threeLayers, true, fastUplink, 1)
+	s.runFor(10 * time.Second)
+	s.isFirstLayerStopped = true
+	startTime := s.runFor(10 * time.Second)
+	for _, track := range s.tracks[media.FirstVideoTrack+1:][:2] {
+		if frameCount := len(track.Since(startTime)); frameCount < 290 {
+			t.Errorf("%d frames of a layer have arrived in 10 s, expected at least 290", frameCount)
+		}
 	}
 }
 

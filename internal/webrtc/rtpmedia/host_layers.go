@@ -18,6 +18,8 @@ const (
 	// A dip lowers the estimate for longer than it lasts. So video that lags by maxPacedLag, which no keyframe explains,
 	// is no longer paced. See journal/phone-publisher.md.
 	maxPacedLag = 250 * time.Millisecond
+	// maxUntrackedDuration exceeds the interval of audio packets, and of video frames at 25 a second.
+	maxUntrackedDuration = 50 * time.Millisecond
 )
 
 // PollHostLayers polls the Senders of one host, of which the first has the audio and the transport-cc feedback. Together
@@ -50,7 +52,17 @@ func pollLayers(
 			first.congestion.untrackedSize += size
 		}
 	}
+	first.trackOtherLayers(now.Sub(first.startTime), writer)
 	return deadline
+}
+
+// trackOtherLayers sends an empty RTX packet while the first layer has no media. Without it, no feedback would cover the
+// bytes of the other layers, or show that the origin is alive.
+func (s *Sender) trackOtherLayers(now time.Duration, writer transport.PacketWriter) {
+	canSend := s.rtx.payloadType != 0 && s.rtx.extensions.sequenceOffset > 0 && writer.IsValidated()
+	if canSend && s.congestion.untrackedSize > 0 && now-s.congestion.lastSendTime >= maxUntrackedDuration {
+		s.writePacket(now, writer, &s.rtx, transport.RTPHeader{Timestamp: s.videoTimestamp}, nil)
+	}
 }
 
 // GetPath returns what the feedback says about the path. For a host's first layer, it covers the bytes of all layers.
