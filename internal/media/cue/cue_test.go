@@ -66,6 +66,19 @@ func TestEveryViewerGetsEachUnexpiredCueOnce(t *testing.T) {
 	requireFired(t, &Reader{}, writeFrame(&writer, 1, 301*time.Second, true))
 }
 
+func TestRecoverCuesOmitsACueThatWasDeletedSinceTheKeyframe(t *testing.T) {
+	var writer Writer
+	kept := makeCue("kept", 0, time.Hour)
+	writer.SetCues(slices.Concat(kept, makeCue("deleted", 0, time.Hour)))
+	frames := []*media.Frame{writeFrame(&writer, 1, time.Second, true)}
+	writer.SetCues(kept)
+	frames = append(frames, writeFrame(&writer, 1, 2*time.Second, false), writeFrame(&writer, 1, 3*time.Second, false))
+	if cues := RecoverCues(frames, 0); len(cues) != 1 || cues[0].ID != "kept" {
+		t.Errorf("recovered %+v, expected only the cue kept", cues)
+	}
+	requireFired(t, &Reader{}, frames[2])
+}
+
 func TestHostCannotSendCues(t *testing.T) {
 	frame := &media.Frame{Track: 1, Data: insertMessages(accessUnit, []Message{{ID: "recorded"}})}
 	requireFired(t, &Reader{}, frame, "recorded")

@@ -19,7 +19,7 @@ type Writer struct {
 	// startTimes maps each cue's ID to the capture time after which frames carry it.
 	startTimes       map[string]int64
 	lastCaptureTimes [media.TrackCount]int64
-	// isDeferred marks the tracks whose previous frame had no room for its cues.
+	// isDeferred marks the tracks whose next frame carries the cues: the previous one had no room, or a cue was removed.
 	isDeferred [media.TrackCount]bool
 	audio      audioRounds
 	// presentationDelay is the show's setting, and writtenDelays what each track has last carried.
@@ -48,6 +48,12 @@ func (w *Writer) SetCues(cues []Cue) {
 	startTimes := map[string]int64{}
 	for _, cue := range w.cues {
 		startTimes[cue.ID] = cmp.Or(w.startTimes[cue.ID], nextTime)
+	}
+	for id := range w.startTimes {
+		if _, isKept := startTimes[id]; !isKept { // RecoverCues takes the latest frame that has cues.
+			w.isDeferred = [media.TrackCount]bool(slices.Repeat([]bool{true}, len(w.isDeferred)))
+			break
+		}
 	}
 	w.startTimes = startTimes
 }
