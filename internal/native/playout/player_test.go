@@ -33,6 +33,9 @@ type harness struct {
 	isLinkUp   func() bool
 	inFlight   []*Frame
 	heldCount  int
+	// audioLag delays the audio on its way from the host's microphone.
+	audioLag     time.Duration
+	pendingAudio []*Frame
 	// The device plays deviceSpeed times too fast, or is off if that is 0.
 	device            AudioOutput
 	deviceSpeed       float64
@@ -78,8 +81,15 @@ func (h *harness) runFor(duration time.Duration) {
 				frame.Generation = h.generation
 				frame.CaptureTime = wallTime.Add(h.clockStep).UnixMicro()
 				frame.Data = []byte{0xf8}
-				h.inFlight = append(h.inFlight, frame)
+				if Kind(kind) == Audio && h.audioLag > 0 {
+					h.pendingAudio = append(h.pendingAudio, frame)
+				} else {
+					h.inFlight = append(h.inFlight, frame)
+				}
 			}
+		}
+		for len(h.pendingAudio) > 0 && wallTime.Sub(time.UnixMicro(h.pendingAudio[0].CaptureTime)) >= h.audioLag {
+			h.inFlight, h.pendingAudio = append(h.inFlight, h.pendingAudio[0]), h.pendingAudio[1:]
 		}
 		for ; len(h.inFlight) > 0 && h.isLinkUp(); h.inFlight = h.inFlight[1:] {
 			h.heldCount++
