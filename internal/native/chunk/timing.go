@@ -12,6 +12,9 @@ const (
 	maxShortDelay = 650 * time.Millisecond
 	// ShortKeepaliveInterval replaces KeepaliveInterval in a show with a short presentation delay.
 	ShortKeepaliveInterval = 22 * time.Millisecond
+	// ConversationDelay is the presentation delay between a show's participants. No path meets it, so each of them has
+	// the least buffer that its frames need.
+	ConversationDelay = 100 * time.Millisecond
 	// TimingSize is the size of a TypeTiming packet's payload.
 	TimingSize = 8
 )

@@ -57,7 +57,8 @@ type Request struct {
 	Continuation []byte // Resume, restart, and a join with a pass.
 	// AddressProofs, in a join, resume or restart, may name the source of the request.
 	AddressProofs []AddressProof
-	// MaxBitrate, in a join or resume, caps the rendition until the first feedback. It is in bit/s, and 0 is no cap.
+	// MaxBitrate, in a join or resume, caps the rendition until the first feedback. It is a
+	// chunk.Feedback.MaxBitrate in two's complement.
 	MaxBitrate uint32
 }
 

@@ -107,3 +107,10 @@ func (p *Player) GetTargetCaptureDelay() time.Duration {
 	}
 	return max(p.measureTransit()+p.targetDelay(), p.timing.PresentationDelay)
 }
+
+// GetCaptureDelay returns the time from capture to presentation of what plays now, or false unless that is known.
+func (p *Player) GetCaptureDelay() (delay time.Duration, isKnown bool) {
+	leading, _ := p.buffer.activeTracks()
+	delay = p.timing.ClockOffset + p.lastTime + leading.timelineOffset - p.clock.positionAt(p.lastTime)
+	return delay, p.state == statePlaying && p.timing.ClockOffset != 0
+}

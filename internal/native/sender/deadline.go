@@ -36,6 +36,13 @@ func (d *deadlineState) recordFeedback(feedback *chunk.Feedback) {
 	d.heardDelay, d.targetDelay = feedback.PresentationDelay, feedback.TargetDelay
 }
 
+func getPresentationDelay(stream *media.Stream, isConversation bool) time.Duration {
+	if isConversation {
+		return chunk.ConversationDelay
+	}
+	return stream.GetSettings().GetPresentationDelay()
+}
+
 func (s *Sender) hasShortDelay() bool { return chunk.IsShortDelay(s.deadline.presentationDelay) }
 
 // followsDeadline reports whether measureSlack applies.
@@ -46,7 +53,7 @@ func (s *Sender) followsDeadline() bool {
 // announceDeadline sends a timing packet if one is due. It precedes the media of a Poll, so that it meets no queue.
 func (s *Sender) announceDeadline(wallTime time.Time, now time.Duration, writer transport.PacketWriter) {
 	d := &s.deadline
-	if delay := s.config.Stream.GetSettings().GetPresentationDelay(); delay != d.presentationDelay && !s.config.KeyframesOnly {
+	if delay := getPresentationDelay(s.config.Stream, s.config.IsConversation); delay != d.presentationDelay && !s.config.KeyframesOnly {
 		d.presentationDelay, d.targetDelay, d.timingTime, d.sentCount = delay, delay, now, 0
 	}
 	const size = chunk.PacketOverhead + chunk.TimingSize

@@ -92,8 +92,8 @@ func (s *Sender) MeasureLoad(wallTime time.Time) (congestion.ViewerLoad, bool) {
 		IsCongested:   s.path.IsCongested(now),
 		IsSuspended:   s.degradation.isVideoSuspended,
 	}
-	if s.maxBitrate > 0 {
-		load.MaxBitrate = min(load.MaxBitrate, s.maxBitrate)
+	if s.maxBitrate != 0 {
+		load.MaxBitrate = min(load.MaxBitrate, s.getMaxBitrate())
 	}
 	oldest := schedule.video.getNextFrame(s.config.Stream)
 	if t, _ := s.queues[kindVideo].findDue(); t != nil && !t.repaired {

@@ -16,6 +16,8 @@ type simulcastPeer struct {
 	*testPeer
 	t          *testing.T
 	frameCount int
+	// feedbackBitrate is the MaxBitrate of each feedback.
+	feedbackBitrate int
 }
 
 func newSimulcastPeer(t *testing.T) *simulcastPeer {
@@ -37,7 +39,7 @@ func (p *simulcastPeer) playFrames(count int) (sendCount int) {
 		if p.pollFor(p.t, testFrameInterval); p.sender.videoTime != previousTime {
 			sendCount++
 		}
-		p.sendFeedback(chunk.Feedback{Bitmap: allReceived})
+		p.sendFeedback(chunk.Feedback{Bitmap: allReceived, MaxBitrate: p.feedbackBitrate})
 	}
 	return sendCount
 }

@@ -27,7 +27,7 @@ func (s *viewerSchedule) isStartRendition(track media.Track) bool {
 // rewindStartRendition returns the newest keyframe up to latest whose backlog gives the viewer a buffer, and that is
 // not ahead of the show's deadline.
 func (s *viewerSchedule) rewindStartRendition(latest *media.Frame) *media.Frame {
-	backlog := max(minStartBacklog, s.stream.GetSettings().GetPresentationDelay()-usualTransitTime)
+	backlog := max(minStartBacklog, getPresentationDelay(s.stream, s.isConversation)-usualTransitTime)
 	maxCaptureTime := latest.CaptureOffset() + s.measureBacklog(latest) - backlog
 	keyframe := latest
 	for frame := latest; frame != nil && keyframe.CaptureOffset() > maxCaptureTime; {

@@ -32,6 +32,8 @@ type Config struct {
 	Pass *control.PassDocument
 	// History is shared with the app's other Engines, or nil.
 	History *History
+	// Start, unless it is nil, is from an Engine whose session is in the home region. It replaces History.
+	Start *Start
 	// CanRefreshToken makes a join with an expired token emit EventTokenExpired and wait for SetToken,
 	// instead of stopping the Engine.
 	CanRefreshToken bool
@@ -47,12 +49,13 @@ type Config struct {
 	// ErrPreparationEnded after at most control.PreparedLifetime.
 	IsPreparation bool
 
-	// OnFrame, OnVideo, OnAudio, Audio and Policy are those of playout.Config.
-	OnFrame func(now time.Time, frame *media.Frame)
-	OnVideo func(now time.Time, frame playout.VideoFrame)
-	OnAudio func(now time.Time, frame *media.Frame)
-	Audio   *playout.AudioOutput
-	Policy  playout.Policy
+	// OnFrame, OnVideo, OnAudio, OnArrival, Audio and Policy are those of playout.Config.
+	OnArrival func(now time.Time, frame *media.Frame)
+	OnFrame   func(now time.Time, frame *media.Frame)
+	OnVideo   func(now time.Time, frame playout.VideoFrame)
+	OnAudio   func(now time.Time, frame *media.Frame)
+	Audio     *playout.AudioOutput
+	Policy    playout.Policy
 
 	OnEvent func(Event)
 	OnKeys  func(KeyLog)

@@ -84,7 +84,7 @@ func New(now time.Time, config Config) *Engine {
 	if e.err == nil {
 		e.loadHistory(now)
 		e.directory.recordPass(config.Pass)
-		e.startJoin(now, nil)
+		e.startJoin(now, e.loadStart())
 	}
 	return e
 }

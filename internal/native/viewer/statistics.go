@@ -50,10 +50,13 @@ func (e *Engine) countDroppedDatagram() { e.statistics.DroppedDatagramCount++ }
 
 // buildPlayoutConfig wraps the callbacks, to record the first frame and to end them when the Engine stops.
 func (e *Engine) buildPlayoutConfig() playout.Config {
+	config := playout.Config{Policy: e.config.Policy, OnAudio: e.config.OnAudio, OnArrival: e.config.OnArrival}
 	if e.config.OnFrame != nil {
-		return playout.Config{Policy: e.config.Policy, OnFrame: e.handleFrame, OnAudio: e.config.OnAudio}
+		config.OnFrame = e.handleFrame
+	} else {
+		config.OnVideo, config.Audio = e.handleVideo, e.config.Audio
 	}
-	return playout.Config{Policy: e.config.Policy, OnVideo: e.handleVideo, OnAudio: e.config.OnAudio, Audio: e.config.Audio}
+	return config
 }
 
 func (e *Engine) handleFrame(now time.Time, frame *media.Frame) {

@@ -71,7 +71,7 @@ type attempt struct {
 func newHandshake(now time.Time, kind handshakeKind, request inboundRequest, key control.Key) handshake {
 	return handshake{kind: kind, transaction: request.Transaction, attempt: &attempt{
 		deadline: now.Add(handshakeTimeout), key: key, offer: dtls13.Offer{ClientHello: bytes.Clone(request.DTLS)}, unansweredCount: 1,
-		maxBitrate: int(request.MaxBitrate),
+		maxBitrate: int(int32(request.MaxBitrate)),
 	}}
 }
 

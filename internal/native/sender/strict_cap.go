@@ -1,0 +1,40 @@
+package sender
+
+import (
+	"time"
+
+	"github.com/liverelay/liverelay/internal/congestion"
+)
+
+// A rendition that is being sent may exceed a strict cap by 1/strictCapToleranceDivisor, because its bitrate varies.
+const strictCapToleranceDivisor = 4
+
+// getMaxBitrate returns the peer's cap, strict or not, or 0.
+func (s *Sender) getMaxBitrate() int { return max(s.maxBitrate, -s.maxBitrate) }
+
+// advanceSchedule applies the caps of the peer and of the relay.
+func (s *Sender) advanceSchedule(now time.Duration) (restarted bool) {
+	restarted = s.schedule.advanceTime(now, &s.path, s.degradation.limits.CapBitrate(s.getMaxBitrate()))
+	if schedule, isViewer := s.schedule.(*viewerSchedule); isViewer && (s.maxBitrate < 0 || schedule.isVideoWithheld) {
+		if schedule.applyStrictCap(max(-s.maxBitrate, 0)); schedule.isVideoWithheld {
+			s.degradation.videoTrack = 0
+		}
+	}
+	return restarted
+}
+
+// applyStrictCap schedules the audio alone while even the lowest rendition exceeds maxBitrate, unless that is 0. The video
+// then continues at the cached keyframe.
+func (s *viewerSchedule) applyStrictCap(maxBitrate int) {
+	if !s.isVideoWithheld {
+		maxBitrate += maxBitrate / strictCapToleranceDivisor
+	}
+	lowest, ok := congestion.PickRendition(s.stream, 0)
+	if s.isVideoWithheld = maxBitrate > 0 && ok && congestion.EstimateBitrate(s.stream, lowest) > maxBitrate; !s.isVideoWithheld {
+		return
+	}
+	if s.video.next == 0 {
+		s.video = cursor{track: lowest, next: 1} // A keyframe is then no join, which would rewind the audio.
+	}
+	s.join, s.video.broken = joinState{}, true
+}
