@@ -93,7 +93,7 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 	if e.protocol == signaling.WHIP {
 		token, admission, err = e.verifyHost(request)
 	} else {
-		token, err = e.verifyToken(request, auth.RoleViewer, e.GetWallTime())
+		token, err = e.verifyViewer(request)
 	}
 	if err != nil {
 		return err
@@ -121,7 +121,7 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 	creation.Negotiation = offer.Negotiation
 	var checkpoint revocation.Checkpoint
 	if e.protocol == signaling.WHIP {
-		creation.Subject, creation.Settings = token.Subject, token.Settings
+		creation.Subject, creation.Parent, creation.Settings = token.Subject, token.Parent, token.Settings
 		checkpoint = e.CreateCheckpoint(creation.Show, creation.Identity)
 		if err = e.admitReconnection(request, &creation); err != nil {
 			return err
@@ -326,19 +326,19 @@ func getBearerToken(request *http.Request) (string, error) {
 	return fields[1], nil
 }
 
-func (g *gateway) verifyToken(request *http.Request, role auth.Role, now time.Time) (auth.VerifiedToken, error) {
+func (g *gateway) verifyPublisher(request *http.Request, now time.Time) (auth.VerifiedToken, error) {
 	token, err := getBearerToken(request)
 	if err != nil {
 		return auth.VerifiedToken{}, err
 	}
 	var verified auth.VerifiedToken
-	if role == auth.RolePublisher && auth.IsCompactToken(token) {
+	if auth.IsCompactToken(token) {
 		verified, err = g.Keyring.VerifyCompactToken(token, request.PathValue("show"), now)
 		if err == nil {
 			err = g.Tokens.CheckSigningKey(verified.SigningKey)
 		}
 	} else {
-		verified, err = g.Tokens.VerifyClaims(token, request.PathValue("show"), role, now)
+		verified, err = g.Tokens.VerifyClaims(token, request.PathValue("show"), auth.RolePublisher, now)
 	}
 	return verified, ConvertTokenError(err)
 }
@@ -358,7 +358,7 @@ func ConvertTokenError(err error) error {
 
 // authorizeViewer verifies the request's viewer token, and refuses it if it is revoked or its show has ended.
 func (g *gateway) authorizeViewer(request *http.Request) (auth.VerifiedToken, error) {
-	token, err := g.verifyToken(request, auth.RoleViewer, g.GetWallTime())
+	token, err := g.verifyViewer(request)
 	if err != nil {
 		return token, err
 	}

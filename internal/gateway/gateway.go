@@ -16,9 +16,11 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
+	"github.com/liverelay/liverelay/internal/cluster/route"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/shows"
 	"github.com/liverelay/liverelay/internal/shows/succession"
 	"github.com/liverelay/liverelay/internal/support/expiring"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
@@ -41,6 +43,9 @@ type Options struct {
 	FallbackURLs []string
 	GetMembers   func() []membership.Member
 	Placer       Placer
+	Routes       *route.Table
+	// ListGuests returns the guests that players should play.
+	ListGuests func(show string) []shows.Guest
 	// IsUnreachable is the method of a ReachabilityMonitor.
 	IsUnreachable func(ids.RelayID) bool
 	RPCClient     *rpc.Client
@@ -78,6 +83,7 @@ type gateway struct {
 	// previousRelays is only a hint: any gateway can serve any offer.
 	previousRelays previousRelayCache
 	certificates   signaling.RegionalCertificates
+	playback       PlaybackVerifier
 	stateLookups   expiring.Table[stateLookup]
 }
 
@@ -85,6 +91,7 @@ type gateway struct {
 func NewServer(options Options) *http.Server {
 	factory := promauto.With(options.Registerer)
 	g := &gateway{Options: options, offerSlots: make(chan struct{}, maxPendingOffers)}
+	g.playback.Tokens, g.playback.Routes = options.Tokens, options.Routes
 	g.backlogs.counts = map[ids.RelayID]int{}
 	g.failovers = factory.NewCounter(prometheus.CounterOpts{
 		Name: "liverelay_gateway_failovers_total", Help: "Offers sent to another relay after a refusal, a failure or a delay.",

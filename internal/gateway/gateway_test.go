@@ -19,10 +19,12 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
 	"github.com/liverelay/liverelay/internal/cluster/membership"
 	"github.com/liverelay/liverelay/internal/cluster/revocation"
+	"github.com/liverelay/liverelay/internal/cluster/route"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/cluster/rpc/rpctest"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/shows"
 	"github.com/liverelay/liverelay/internal/webrtc/peer"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
@@ -73,6 +75,7 @@ func newDeploymentGateway(t *testing.T, deployment *authtest.Deployment, regions
 func newGatewayWithClient(t *testing.T, deployment *authtest.Deployment, client *rpc.Client, regions ...control.Region) *testGateway {
 	g := &testGateway{Deployment: deployment, t: t, deletedKeys: make(chan string, 8), metrics: prometheus.NewRegistry()}
 	g.handler = NewServer(Options{
+		Routes: route.NewTable(membership.Member{}), ListGuests: func(string) []shows.Guest { return nil },
 		Keyring: g.Keyring, Tokens: g.Verifier, Regions: regions, GetMembers: g.getMembers, Placer: g, RPCClient: client,
 		IsUnreachable: g.isUnreachable, GetWallTime: g.getWallTime, Logger: slog.New(slog.DiscardHandler), Registerer: g.metrics,
 		GetAccessStatus:  func(auth.Identity, string) control.Status { return g.accessStatus },

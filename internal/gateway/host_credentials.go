@@ -32,7 +32,7 @@ func (g *gateway) verifyHost(request *http.Request) (verified auth.VerifiedToken
 	if isAdmitted := isValid && (namesShow || admission.Show != ""); isAdmitted && auth.IsCompactToken(token) {
 		err = ConvertTokenError(g.Tokens.CheckSigningKey(verified.SigningKey))
 	} else {
-		verified, err = g.verifyToken(request, auth.RolePublisher, admission.FirstTime)
+		verified, err = g.verifyPublisher(request, admission.FirstTime)
 	}
 	if err != nil {
 		return verified, "", err
@@ -61,7 +61,7 @@ func (g *gateway) handleAdmissionRenewal(writer http.ResponseWriter, request *ht
 // handleStreamKeyRequest exchanges a publisher's JWT for a stream key that fits SRT's stream ID.
 func (g *gateway) handleStreamKeyRequest(writer http.ResponseWriter, request *http.Request) error {
 	show, now := request.PathValue("show"), g.GetWallTime()
-	token, err := g.verifyToken(request, auth.RolePublisher, now)
+	token, err := g.verifyPublisher(request, now)
 	if err != nil {
 		return err
 	}

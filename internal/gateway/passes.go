@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -22,6 +23,9 @@ func (g *gateway) handlePassRequest(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
+	if token.Identity.Link.IsConversation() {
+		return rpc.NewError(http.StatusForbidden, "a publisher's token gets no pass: join with the token itself")
+	}
 	if g.HasRevocations != nil && !g.HasRevocations() {
 		return newUnavailableError("the revocations are being fetched")
 	}
@@ -32,9 +36,10 @@ func (g *gateway) handlePassRequest(writer http.ResponseWriter, request *http.Re
 	now := g.GetWallTime()
 	lifetime := min(g.PassLifetime, token.Expiry.Sub(now))
 	content := pass.Pass{
-		Show: show, Identity: token.Identity, IssueTime: now, Expiry: now.Add(lifetime), Address: address,
+		Show: cmp.Or(token.Parent, show), Identity: token.Identity, IssueTime: now, Expiry: now.Add(lifetime), Address: address,
 		SigningKey: token.SigningKey,
 	}
+	content.Identity.IsHidden = token.HasHiddenClaim // A parent's pass also plays the parent.
 	sealed, secret := content.Seal(g.Keyring)
 	certificate, err := g.certificates.FindCertificate(g.Keyring, sealed, secret)
 	if err != nil {

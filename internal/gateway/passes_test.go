@@ -10,6 +10,8 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/access/pass"
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/cluster/route"
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/native/control"
 )
@@ -35,6 +37,7 @@ func newPassGateway(t *testing.T) *testGateway {
 
 func (g *testGateway) newPassHandler() http.Handler {
 	return NewServer(Options{
+		Routes:  route.NewTable(membership.Member{}),
 		Keyring: g.Keyring, Tokens: g.Verifier, Placer: g, IsUnreachable: g.isUnreachable, GetWallTime: time.Now,
 		GetAccessStatus: getTestAccessStatus, PassLifetime: testPassLifetime, Logger: slog.New(slog.DiscardHandler),
 	}).Handler

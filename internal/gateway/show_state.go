@@ -9,8 +9,14 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/shows"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
+
+type showStateResponse struct {
+	State  string        `json:"state"`
+	Guests []shows.Guest `json:"guests,omitempty"`
+}
 
 // stateLookup returns one result to all its callers.
 type stateLookup func() (control.ShowState, error)
@@ -54,6 +60,6 @@ func (g *gateway) writeShowState(writer http.ResponseWriter, show string) error 
 		return newUnavailableError("no voter of the registry answers")
 	}
 	writer.Header().Set("Cache-Control", "no-store")
-	rpc.WriteJSON(writer, http.StatusOK, map[string]string{"state": state.String()})
+	rpc.WriteJSON(writer, http.StatusOK, showStateResponse{state.String(), g.ListGuests(show)})
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/cue"
+	"github.com/liverelay/liverelay/internal/shows"
 )
 
 // maxLoggedCues exceeds the number of unexpired cues that a show can have.
@@ -18,7 +19,9 @@ type CueLog struct {
 	reader cue.Reader
 
 	mutex sync.Mutex
-	// messages ends before the index count.
+	// guests changes only on the Host's goroutine.
+	guests *[]shows.Guest
+	// messages ends before the index count. One without an ID stands for a change of guests.
 	messages []cue.Message
 	count    int
 	// changed is nil unless a call waits. The next cue closes it.
@@ -32,6 +35,31 @@ func (l *CueLog) addFrame(frame *media.Frame) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.appendMessages(added...)
+}
+
+// setGuests takes a result of origin.Publication.GetGuests.
+func (l *CueLog) setGuests(guests *[]shows.Guest) {
+	if guests != l.guests {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.guests = guests
+		l.appendMessages(cue.Message{})
+	}
+}
+
+// GetGuests returns the guests of the publisher's show, or of its parent.
+func (l *CueLog) GetGuests() []shows.Guest {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.guests == nil {
+		return nil
+	}
+	return *l.guests
+}
+
+// appendMessages requires mutex.
+func (l *CueLog) appendMessages(added ...cue.Message) {
 	l.count += len(added)
 	l.messages = append(l.messages, added...)
 	l.messages = l.messages[max(len(l.messages)-maxLoggedCues, 0):]
@@ -58,5 +86,6 @@ func (l *CueLog) WaitForCues(ctx context.Context, firstIndex int) (messages []cu
 		l.mutex.Lock()
 	}
 	newCount := min(max(l.count-firstIndex, 0), len(l.messages))
-	return slices.Clone(l.messages[len(l.messages)-newCount:]), l.count
+	messages = slices.Clone(l.messages[len(l.messages)-newCount:])
+	return slices.DeleteFunc(messages, func(message cue.Message) bool { return message.ID == "" }), l.count
 }

@@ -52,7 +52,11 @@ func (h *Host) AppendFrame(frame *media.Frame) {
 	if cue.HasMessages(frame) && h.publication.State() == origin.StateActive {
 		h.Cues.addFrame(frame)
 	}
+	h.Cues.setGuests(h.publication.GetGuests())
 }
+
+// GetParent returns the show of which the publisher is a guest, or "".
+func (h *Host) GetParent() string { return h.options.Parent }
 
 // SetRTT takes the least round-trip time to the host that is known.
 func (h *Host) SetRTT(rtt time.Duration) { h.captureTimes.setRTT(rtt) }
@@ -72,6 +76,8 @@ func (h *Host) Err() error {
 		return ErrReplaced
 	case origin.StateEnded:
 		return ErrShowEnded
+	case origin.StateRefused:
+		return origin.ErrTooManyGuests
 	case origin.StateInterrupted:
 		return fmt.Errorf("another connection of this host has taken over: %w", ErrShouldReconnect)
 	case origin.StateEvicted:

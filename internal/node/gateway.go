@@ -27,6 +27,7 @@ func startGateway(n *node) (service, error) {
 	options := gateway.Options{
 		Keyring: n.Keyring, Tokens: n.Verifier, GetMembers: n.members.GetMembers, Placer: placement.NewPlacer(n.members, n.routes),
 		RPCClient: n.rpcClient, MaxConnectionCount: n.config.Gateway.MaxConnections, GetWallTime: n.getWallTime, Registerer: n.metrics, Logger: n.logger,
+		Routes: n.routes, ListGuests: n.listGuests,
 		FetchShowState: n.fetchShowState, FindShowEnd: n.revocations.FindShowEnd,
 		IsUnreachable: reachability.IsUnreachable, GetAccessStatus: n.getAccessStatus,
 		CreateCheckpoint: n.revocations.CreateCheckpoint, FindRevocationSince: n.revocations.FindRevocationSince,

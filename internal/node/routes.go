@@ -6,8 +6,10 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
+	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/cluster/route"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/shows"
 	"github.com/liverelay/liverelay/internal/shows/succession"
 	"github.com/liverelay/liverelay/internal/support/metric"
 	"github.com/liverelay/liverelay/internal/support/processors"
@@ -60,6 +62,11 @@ func (n *node) findShowEnd(show string, issuedAt int64) (succession.End, bool) {
 	isEnded := n.revocations.IsShowEnded(show, auth.Identity{IssuedAt: issuedAt})
 	end, _ := n.revocations.FindShowEnd(show)
 	return end, isEnded
+}
+
+func (n *node) listGuests(show string) []shows.Guest {
+	routes, _ := origin.ListGuestRoutes(time.Now(), n.routes, n.findShowEnd, show)
+	return origin.DescribeGuests(routes)
 }
 
 // fetchShowState is for a browser without media. A route shows that a publisher has started, also if no voter knows.

@@ -26,7 +26,7 @@ func (r *Relay) closeEpochs(id ids.SessionID, status control.Status) {
 }
 
 func toLimitedSession(session shard.Descriptor) sessionlimit.Session {
-	return sessionlimit.Session{Subject: session.Identity.SubjectHash, ID: session.ID, Expiry: session.Expiry.Unix()}
+	return sessionlimit.Session{Subject: session.Identity.GetLimitedSubject(session.Show), ID: session.ID, Expiry: session.Expiry.Unix()}
 }
 
 func (r *Relay) reportStart(session shard.Descriptor, backlog time.Duration) {

@@ -25,9 +25,9 @@ const (
 // maxCompactSubjectSize keeps a stream key with the longest show name within the 512 bytes of SRT's stream ID.
 const maxCompactSubjectSize = 200
 
-// The markers identify a boundPayload, and one with claims. The hash in a compactPayload has one at that offset once
-// in 2^31 tokens.
-var boundMarker, claimsMarker = [4]byte{'l', 'r', 'k', 2}, [4]byte{'l', 'r', 'k', 3}
+// The markers identify a boundPayload, one with claims, and one whose subject is followed by the size and the name of a
+// parent. The hash in a compactPayload has one at that offset once in 2^30 tokens.
+var boundMarker, claimsMarker, guestMarker = [4]byte{'l', 'r', 'k', 2}, [4]byte{'l', 'r', 'k', 3}, [4]byte{'l', 'r', 'k', 4}
 
 type compactPayload struct {
 	TokenHash                [32]byte
@@ -88,14 +88,21 @@ func (k *Keyring) SignCompactToken(token VerifiedToken, show string) string {
 		SubjectHash: token.Identity.SubjectHash, TokenIDHash: token.Identity.TokenIDHash,
 		IssuedAt: token.Identity.IssuedAt, Expiry: token.Expiry.Unix(),
 	}
-	if len(token.Subject) > maxCompactSubjectSize {
+	var parent []byte
+	if token.Parent != "" {
+		parent = append([]byte{byte(len(token.Parent))}, token.Parent...)
+	}
+	if len(token.Subject)+len(parent) > maxCompactSubjectSize {
 		token.Subject = ""
 	}
 	var claims []byte
 	fields := claimsPayload{uint16(token.Settings.PresentationDelayMillis), token.Settings.Record, uint8(len(token.Subject))}
-	if fields != (claimsPayload{}) {
+	if fields != (claimsPayload{}) || parent != nil {
 		claims, _ = binary.Append(nil, binary.BigEndian, fields)
 		payload.Marker, claims = claimsMarker, append(claims, token.Subject...)
+	}
+	if parent != nil {
+		payload.Marker, claims = guestMarker, append(claims, parent...)
 	}
 	payload.Checksum = payload.computeChecksum(claims)
 	data, _ := binary.Append(nil, binary.BigEndian, payload)
@@ -112,6 +119,7 @@ func (k *Keyring) VerifyCompactToken(token, show string, now time.Time) (Verifie
 	if !now.Before(content.Expiry) {
 		return VerifiedToken{}, ErrTokenExpired
 	}
+	content.setParent(content.Parent, show)
 	return content, nil
 }
 
@@ -120,13 +128,20 @@ func parseCompactToken(token string) (content VerifiedToken, showHash shortShowH
 	var bound boundPayload
 	data, _, ok := decodeCredential(compactTokenPrefix, token, &bound)
 	claims := data[min(len(data), binary.Size(bound)):]
-	isBound := bound.Marker == boundMarker || bound.Marker == claimsMarker
-	if bound.Marker == claimsMarker {
+	hasClaims := bound.Marker == claimsMarker || bound.Marker == guestMarker
+	isBound := bound.Marker == boundMarker || hasClaims
+	if hasClaims {
 		var fields claimsPayload
 		size, err := binary.Decode(claims, binary.BigEndian, &fields)
 		// The size keeps bytes of the show, which follows in the tag's input, out of the subject.
-		ok = ok && err == nil && len(claims) == size+int(fields.SubjectSize)
-		content.Subject = string(claims[size:])
+		subjectEnd := size + int(fields.SubjectSize)
+		expectedSize := subjectEnd
+		if bound.Marker == guestMarker && len(claims) > subjectEnd {
+			expectedSize += 1 + int(claims[subjectEnd])
+			content.Parent = string(claims[subjectEnd+1:])
+		}
+		ok = ok && err == nil && len(claims) == expectedSize && (bound.Marker == guestMarker) == (content.Parent != "")
+		content.Subject = string(claims[size:min(subjectEnd, len(claims))])
 		content.Settings = shows.Settings{PresentationDelayMillis: int(fields.PresentationDelayMillis), Record: fields.Record}
 	} else {
 		ok = ok && len(claims) == 0
@@ -148,6 +163,7 @@ func parseCompactToken(token string) (content VerifiedToken, showHash shortShowH
 // It returns false unless the token names show.
 func ParseAdmittedToken(token, show string) (VerifiedToken, bool) {
 	content, showHash, err := parseHostToken(token)
+	content.setParent(content.Parent, show)
 	return content, err == nil && showHash == hashShow(show)
 }
 

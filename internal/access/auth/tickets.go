@@ -76,7 +76,7 @@ func (k *Keyring) SealTickets(window TicketWindow) (sealed []byte, secret [32]by
 	buffer = append(buffer, window.Identity.SubjectHash[:]...)
 	buffer = append(buffer, window.Identity.TokenIDHash[:]...)
 	buffer = binary.BigEndian.AppendUint64(buffer, window.Identity.EncodeIssuedAt())
-	buffer = append(buffer, window.Show...)
+	buffer = window.Identity.Link.appendTo(append(buffer, window.Show...))
 	key := &k.snapshot.Load().ticketKeys[0]
 	key.writeBinding(nonce, buffer[ticketHeaderSize:], window.Identity)
 	return key.aead.Seal(buffer[:ticketHeaderSize], nonce, buffer[ticketHeaderSize:], nil), key.deriveSecret(nonce)
@@ -95,6 +95,7 @@ func (k *Keyring) OpenTickets(sealed []byte) (window TicketWindow, secret [32]by
 		}
 		expiresAt, signingKey := key.readBinding(nonce, plaintext)
 		issuedAt, isHidden := DecodeIssuedAt(binary.BigEndian.Uint64(plaintext[104:]))
+		show, link := cutLink(plaintext[ticketFixedSize:])
 		return TicketWindow{
 			Session:         ids.SessionID(plaintext[:16]),
 			FirstEpoch:      ids.Epoch(binary.BigEndian.Uint32(plaintext[16:])),
@@ -110,8 +111,9 @@ func (k *Keyring) OpenTickets(sealed []byte) (window TicketWindow, secret [32]by
 				IsHidden:    isHidden,
 				ExpiresAt:   expiresAt,
 				SigningKey:  signingKey,
+				Link:        link,
 			},
-			Show: string(plaintext[ticketFixedSize:]),
+			Show: show,
 		}, key.deriveSecret(nonce), nil
 	}
 	return TicketWindow{}, secret, ErrTicketInvalid

@@ -13,7 +13,7 @@ import (
 var testWindow = TicketWindow{
 	Session: ids.SessionID{1, 15: 2}, FirstEpoch: 3, LastEpoch: 10, StoreGeneration: 1<<63 + 5,
 	Expiry: testTime, SessionExpiry: testTime.Add(time.Hour),
-	Identity: Identity{[32]byte{6, 31: 7}, [16]byte{8, 15: 9}, [16]byte{10, 15: 11}, 12, 0, KeyFingerprint{}, false},
+	Identity: Identity{[32]byte{6, 31: 7}, [16]byte{8, 15: 9}, [16]byte{10, 15: 11}, 12, 0, KeyFingerprint{}, false, Link{}},
 	Show:     strings.Repeat("s", ids.MaxShowNameSize),
 }
 

@@ -3,6 +3,7 @@ package auth
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"strings"
 	"time"
@@ -41,6 +42,8 @@ type Identity struct {
 	SigningKey KeyFingerprint
 	// IsHidden is the hidden claim, which keeps a viewer out of its show's count.
 	IsHidden bool
+	// Link is set for a guest, and for a session that plays one show with the token of another.
+	Link Link `json:",omitzero"`
 }
 
 // HashClaim returns the truncated SHA-256 of a claim value, or zero for an empty value.
@@ -91,6 +94,8 @@ type jwtClaims struct {
 	IP any `json:"ip,omitempty"`
 	// Hidden may have any JSON type, because tokens may have used the name before. Only true counts.
 	Hidden any `json:"hidden,omitempty"`
+	// Parent is read only in a publisher's token.
+	Parent json.RawMessage `json:"parent,omitempty"`
 	settingsClaims
 }
 

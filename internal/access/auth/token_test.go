@@ -44,7 +44,7 @@ func TestTokenRoundTripForEachKeyType(t *testing.T) {
 		identity, err := newVerifierFor(signer).VerifyToken(token, "demo", RoleViewer, testTime)
 		expected := Identity{
 			sha256.Sum256([]byte(token)), HashClaim("user-1"), HashClaim("id-1"), testTime.Unix(), testTime.Add(time.Hour).Unix(),
-			KeyFingerprint{}, false,
+			KeyFingerprint{}, false, Link{},
 		}
 		if err != nil || identity != expected || must(ParseIdentity(token)) != expected {
 			t.Errorf("%s: identity = %v, err = %v, expected %v", signer.method.Alg(), identity, err, expected)

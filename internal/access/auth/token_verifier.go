@@ -106,6 +106,10 @@ type VerifiedToken struct {
 	// Subject is the sub claim, and Settings are a publisher's claims of those names.
 	Subject  string
 	Settings shows.Settings
+	// HasHiddenClaim is Identity.IsHidden for the token's own show.
+	HasHiddenClaim bool
+	// Parent is the name of Identity.Link.Parent, or empty.
+	Parent string
 }
 
 // VerifyToken checks that token grants role on show at the time now.
@@ -116,8 +120,21 @@ func (v *TokenVerifier) VerifyToken(token, show string, role Role, now time.Time
 
 // VerifyClaims is like VerifyToken, and also returns the claims that a pass needs.
 func (v *TokenVerifier) VerifyClaims(token, show string, role Role, now time.Time) (VerifiedToken, error) {
+	verified, claims, err := v.verifyAnyScope(token, now)
+	if err == nil && (claims.Show != show || claims.Role != role) {
+		return VerifiedToken{}, claims.newScopeError(show, role)
+	}
+	return verified, err
+}
+
+func (c *jwtClaims) newScopeError(show string, role Role) error {
+	return fmt.Errorf("%w: it has role %q and show %q, expected role %q and show %q", ErrTokenScope, c.Role, c.Show, role, show)
+}
+
+// verifyAnyScope checks all but the token's show and role.
+func (v *TokenVerifier) verifyAnyScope(token string, now time.Time) (VerifiedToken, *jwtClaims, error) {
 	if len(token) > MaxTokenSize {
-		return VerifiedToken{}, fmt.Errorf("%w: size %d exceeds the limit of %d bytes",
+		return VerifiedToken{}, nil, fmt.Errorf("%w: size %d exceeds the limit of %d bytes",
 			ErrTokenInvalid, len(token), MaxTokenSize)
 	}
 	claims, signingKey, err := v.verifySignature(token)
@@ -127,35 +144,37 @@ func (v *TokenVerifier) VerifyClaims(token, show string, role Role, now time.Tim
 		}
 	}
 	if err != nil {
-		return VerifiedToken{}, err
+		return VerifiedToken{}, nil, err
 	}
 	if claims.ExpiresAt != nil && !now.Before(claims.ExpiresAt.Time) {
-		return VerifiedToken{}, ErrTokenExpired
+		return VerifiedToken{}, nil, ErrTokenExpired
 	}
 	checks := []jwt.ParserOption{
 		jwt.WithTimeFunc(func() time.Time { return now }), jwt.WithLeeway(notBeforeLeeway),
 		jwt.WithExpirationRequired(), jwt.WithIssuer(v.options.Issuer),
 	}
 	if err := v.checkAudience(claims.Audience); err != nil {
-		return VerifiedToken{}, err
+		return VerifiedToken{}, nil, err
 	}
 	if err := jwt.NewValidator(checks...).Validate(claims); err != nil {
-		return VerifiedToken{}, fmt.Errorf("%w: %w", ErrTokenInvalid, err)
-	}
-	if claims.Show != show || claims.Role != role {
-		return VerifiedToken{}, fmt.Errorf("%w: it has role %q and show %q, expected role %q and show %q",
-			ErrTokenScope, claims.Role, claims.Show, role, show)
+		return VerifiedToken{}, nil, fmt.Errorf("%w: %w", ErrTokenInvalid, err)
 	}
 	verified := VerifiedToken{
 		Identity: computeIdentity(token, claims), Expiry: claims.ExpiresAt.Time, SigningKey: signingKey, Subject: claims.Subject,
 	}
 	if verified.Settings, err = claims.parseSettings(); err != nil {
-		return VerifiedToken{}, err
+		return VerifiedToken{}, nil, err
 	}
+	parent, err := claims.parseParent()
+	if err != nil {
+		return VerifiedToken{}, nil, err
+	}
+	verified.HasHiddenClaim = verified.Identity.IsHidden
+	verified.setParent(parent, claims.Show)
 	if claims.IP != nil {
 		verified.IP = fmt.Sprint(claims.IP)
 	}
-	return verified, nil
+	return verified, claims, nil
 }
 
 // checkAudience follows RFC 7519, section 4.1.3: a token with an aud claim is valid only for the services in it.

@@ -81,6 +81,9 @@ func (s *subscription) HandleFrame(now time.Time, frame *media.Frame) {
 
 func (s *subscription) appendFrame(now time.Time, frame *media.Frame) {
 	u := s.upstream
+	if u.precedesGuestRoute(frame) {
+		return
+	}
 	if isAppended := u.feed.source.Stream.Append(frame); isAppended {
 		u.feed.source.RecordArrival(now, frame)
 		u.isComparisonDue = u.lateness.recordFrame(now, frame) || u.isComparisonDue

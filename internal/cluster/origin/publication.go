@@ -3,10 +3,12 @@ package origin
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/cue"
+	"github.com/liverelay/liverelay/internal/shows"
 	"github.com/liverelay/liverelay/internal/shows/succession"
 )
 
@@ -37,6 +39,8 @@ const (
 	StateEvicted
 	// StateEnded means that an operator has ended the show.
 	StateEnded
+	// StateRefused means that the parent has no position for this guest.
+	StateRefused
 	// StateClosed follows Close, unless the publication was in a final state before.
 	StateClosed
 )
@@ -55,7 +59,10 @@ type Publication struct {
 	// Only the owner of the Source uses these. sentReport is what the registry has got.
 	report, sentReport succession.Report
 	// mediaTime is the latest lastFrameTime outside a backlog.
-	mediaTime time.Time
+	mediaTime     time.Time
+	guestRevision uint64
+
+	guests atomic.Pointer[[]shows.Guest]
 
 	// mutex is taken before a stream's. Only the owner of the Source changes state and waitingCache.
 	mutex sync.Mutex
@@ -65,6 +72,7 @@ type Publication struct {
 	// waitingCache is set before StateActive, so that a takeover waits for no keyframe.
 	waitingCache *media.Stream
 	cues         cue.Writer
+	guestWriter  cue.GuestWriter
 	// lastVideoTime is zero before the first video frame. returnTime is the end of the latest stall.
 	lastFrameTime, lastVideoTime, returnTime time.Time
 }
@@ -165,6 +173,7 @@ func (p *Publication) appendToStream(now time.Time, frame *media.Frame) {
 	}
 	p.cues.SetPresentationDelay(p.source.Stream.GetSettings().GetPresentationDelay())
 	p.cues.SetClockLead(time.Duration(p.source.relay.registryLead.Load()))
+	p.guestWriter.WriteGuests(now, frame)
 	p.cues.WriteCues(p.source.relay.GetRegionTime(), frame)
 	if isAppended := appendAtNextPosition(p.source.Stream, p.generation, frame); isAppended {
 		p.source.RecordArrival(now, frame)

@@ -19,9 +19,9 @@ import (
 // Host describes one connection of a publisher.
 type Host struct {
 	Identity auth.Identity
-	// Subject and Settings are the claims of its token.
-	Subject  string
-	Settings shows.Settings
+	// Subject, Parent and Settings are the claims of its token.
+	Subject, Parent string
+	Settings        shows.Settings
 	// IsStandby marks a publisher that is the source only while no other delivers.
 	IsStandby bool
 	// OfferTime is a result of Relay.NewOfferTime.
@@ -51,6 +51,7 @@ func (s *Source) AddHost(now time.Time, host Host, onClose func(*Publication)) *
 		Publisher: succession.Publisher{
 			ID: succession.PublisherID(host.ID()), Token: succession.TokenDigest(binary.BigEndian.Uint64(host.Identity.TokenHash[:])),
 			TokenIssuedAt: host.Identity.IssuedAt, Subject: host.Subject, IsStandby: host.IsStandby, Settings: host.Settings,
+			Parent: host.Parent,
 		},
 		StatusTime: s.relay.Registry.GetTime().UnixMicro(),
 	}
@@ -121,6 +122,7 @@ func (s *Source) updatePublications(now time.Time) {
 	if len(s.publications) == 0 {
 		return
 	}
+	s.refuseExcessGuests(now)
 	for _, p := range s.publications {
 		p.updateStatus(now)
 		p.report.IsSourceSilent, p.report.MinRevision = false, 0
@@ -136,6 +138,7 @@ func (s *Source) updatePublications(now time.Time) {
 	}
 	if s.active != nil {
 		s.updateOwnRoute(now)
+		s.updateGuests(now)
 	}
 	// A removal moves only the later elements.
 	for _, p := range slices.Backward(s.publications) {
@@ -148,8 +151,8 @@ func (s *Source) updatePublications(now time.Time) {
 }
 
 func (s *Source) mustClose(p *Publication) bool {
-	_, isEnded := s.relay.FindEnd(s.route.Show, p.report.Publisher.TokenIssuedAt)
-	return isEnded || s.decision.Connections[p.report.Connection] != 0
+	publisher := &p.report.Publisher
+	return s.relay.FindEnd.isEnded(s.route.Show, publisher.Parent, publisher.TokenIssuedAt) || s.decision.Connections[p.report.Connection] != 0
 }
 
 func (s *Source) describeSituation(now time.Time, p *Publication) succession.Situation {
@@ -185,8 +188,11 @@ func (s *Source) startGeneration(now time.Time, publication *Publication) {
 	next := route.Entry{StartTime: now, Route: route.Route{
 		Show: previous.Show, Generation: media.Generation(firstPosition), Revision: previous.Revision,
 		Publisher: publisher.ID, Connection: publication.report.Connection, TokenIssuedAt: publisher.TokenIssuedAt,
-		Settings: publisher.Settings, IsStandby: publisher.IsStandby,
+		Settings: publisher.Settings, IsStandby: publisher.IsStandby, Parent: publisher.Parent,
 	}}
+	if publisher.Parent != "" && len(publisher.Subject) <= shows.MaxGuestSubjectSize {
+		next.Subject = publisher.Subject
+	}
 	if previous.Publisher == publisher.ID {
 		next.Settings = previous.Settings // They include the backend's, which only the registry could repeat.
 	} else if publisher.IsStandby {
@@ -197,6 +203,7 @@ func (s *Source) startGeneration(now time.Time, publication *Publication) {
 	s.active = publication
 	s.publishRoute(now, s.completeRoute(next))
 	s.handleRouteChange(now)
+	s.updateGuests(now)
 	publication.startGeneration(now, s.route.Generation)
 }
 
@@ -215,6 +222,7 @@ func (s *Source) completeRoute(entry route.Entry) route.Entry {
 	if s.decision.Show != "" {
 		entry.Settings = s.decision.Patch.Apply(s.active.report.Publisher.Settings)
 	}
+	entry.Settings = s.inheritSettings(entry.Parent, entry.Settings)
 	if s.decision.Source == entry.Connection {
 		entry.Revision = max(entry.Revision, s.decision.Revision)
 	}

@@ -28,6 +28,7 @@ type Source struct {
 
 	route             route.Entry
 	isEndedByOperator bool
+	link              parentLink
 	// changeTime is that of the latest call of onRouteChange, or createTime.
 	changeTime time.Time
 	// active is the route's connection if that is at this relay. It is one of publications, and the others wait.
@@ -122,6 +123,7 @@ func (s *Source) ApplyRoute(now time.Time, received route.Entry) {
 	if order > 0 || s.route.IsLive(now) != wasLive {
 		s.handleRouteChange(now)
 	}
+	s.updateLink(now)
 	s.updatePublications(now)
 }
 
@@ -132,6 +134,7 @@ func (s *Source) extendAliveTime(aliveTime time.Time) {
 func (s *Source) handleRouteChange(now time.Time) {
 	s.changeTime = now
 	s.enforceShowEnd()
+	s.updateLink(now)
 	s.onRouteChange(now)
 }
 
@@ -155,7 +158,7 @@ func (s *Source) IsEndedByOperator() bool { return s.isEndedByOperator }
 // enforceShowEnd does not wait for the origin, which may be dead or may not have learned of the end.
 func (s *Source) enforceShowEnd() {
 	if s.route.Generation != 0 {
-		_, s.isEndedByOperator = s.relay.FindEnd(s.route.Show, s.route.TokenIssuedAt)
+		s.isEndedByOperator = s.relay.FindEnd.isEnded(s.route.Show, s.route.Parent, s.route.TokenIssuedAt)
 	}
 	if s.isEndedByOperator {
 		s.Stream.EndGeneration(s.route.Generation)

@@ -92,8 +92,13 @@ func (l *List) IsRevoked(identity auth.Identity) bool {
 		l.coversIdentity(entryKey{KindSubject, identity.SubjectHash}, identity)
 }
 
-// IsShowEnded reports whether show was ended after the token was issued. It is otherwise like IsRevoked.
+// IsShowEnded reports whether show was ended after the token was issued. For an identity with a Link, the shows that
+// its token names count instead. It is otherwise like IsRevoked.
 func (l *List) IsShowEnded(show string, identity auth.Identity) bool {
+	if link := identity.Link; link.IsSet() {
+		return l.coversIdentity(entryKey{KindShow, link.Parent}, identity) ||
+			link.IsConversation() && l.coversIdentity(entryKey{KindShow, link.Participant}, identity)
+	}
 	return l.coversIdentity(entryKey{KindShow, auth.HashClaim(show)}, identity)
 }
 

@@ -69,6 +69,9 @@ type Route struct {
 	TokenIssuedAt int64          `json:"iat"`
 	Settings      shows.Settings `json:"settings"`
 	IsStandby     bool           `json:"standby,omitempty"`
+	// Parent is the show of which this one is a guest, or empty. Subject is that of its shows.Guest.
+	Parent  string `json:"parent,omitempty"`
+	Subject string `json:"subject,omitempty"`
 	// IsSilent means that the connection has sent no media for 5 s, which a relay that has just got its cache cannot tell.
 	IsSilent bool `json:"silent,omitempty"`
 	// HasEnded means that the connection is no longer the source.

@@ -17,6 +17,7 @@ type Table struct {
 	// entries has the AliveTime only of a route that has ended. That of any other is its origin's.
 	entries     map[string]*Entry
 	origins     map[OriginID]*originState
+	guests      map[string]*guestIndex
 	peers       map[*peer]struct{}
 	subscribers []func(shows []string)
 }
@@ -35,6 +36,7 @@ type originState struct {
 // NewTable returns the empty table of the node self.
 func NewTable(self membership.Member) *Table {
 	t := &Table{entries: map[string]*Entry{}, origins: map[OriginID]*originState{}, peers: map[*peer]struct{}{}}
+	t.guests = map[string]*guestIndex{}
 	if len(self.MediaAddresses) > 0 {
 		t.self = &Origin{
 			NodeID: NodeID{self.Region, self.ID}, ID: OriginID(rand.Uint64()), Name: self.Name, Zone: self.Zone,
@@ -150,6 +152,7 @@ func (t *Table) mergeEntry(entry Entry) bool {
 	if !entry.HasEnded {
 		t.origins[entry.Origin.ID].openRouteCount++
 	}
+	t.indexGuest(present, &entry)
 	t.entries[entry.Show] = &entry
 	for peer := range t.peers {
 		peer.addChange(&entry)
@@ -170,6 +173,7 @@ func (t *Table) removeExpired(now time.Time) {
 			delete(t.entries, show)
 		}
 	}
+	t.removeExpiredGuests(now)
 	for id, origin := range t.origins {
 		if isExpired(origin) {
 			delete(t.origins, id)

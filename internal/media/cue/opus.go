@@ -23,7 +23,7 @@ const (
 var countBytes = [codeAnyCount]byte{1, 2, 2 | variableSizeFlag}
 
 // audioPrefix begins with the zero byte that ends the padding for decoders that look for extensions in it.
-var audioPrefix = append([]byte{0}, marker...)
+var audioPrefix = []byte("\x00liverelay-")
 
 // opusPacket is a packet in the framing codeAnyCount.
 type opusPacket struct {
@@ -64,15 +64,20 @@ func (p opusPacket) encode() []byte {
 
 // appendToAudio returns a copy of the Opus packet data that ends with message, or nil if data is malformed or too large.
 func appendToAudio(data []byte, message Message) []byte {
+	return appendPadding(data, slices.Concat(marker, encodeMessages([]Message{message})))
+}
+
+// appendPadding is appendToAudio for a payload that starts with any marker.
+func appendPadding(data, payload []byte) []byte {
 	packet, ok := parseOpus(data)
-	packet.padding = slices.Concat(packet.padding, audioPrefix, encodeMessages([]Message{message}))
+	packet.padding = slices.Concat(packet.padding, []byte{0}, payload)
 	if data = packet.encode(); !ok || len(data) > maxAudioSize {
 		return nil
 	}
 	return data
 }
 
-// RemoveFromAudio returns the Opus packet data without its cue. A packet that had padding before gets its bytes back.
+// RemoveFromAudio returns the Opus packet data without its cue and guest list. A packet that had padding before gets its bytes back.
 func RemoveFromAudio(data []byte) []byte {
 	packet, _ := parseOpus(data)
 	padding, _, hasCue := bytes.Cut(packet.padding, audioPrefix)

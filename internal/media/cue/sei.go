@@ -83,9 +83,11 @@ func getSearchedData(frame *media.Frame) []byte {
 func HasMessages(frame *media.Frame) bool { return bytes.Contains(getSearchedData(frame), marker) }
 
 // disableMessages returns the frame's data, or a copy in which each marker has version 0, which no player reads.
-func disableMessages(frame *media.Frame) []byte {
+func disableMessages(frame *media.Frame) []byte { return disableMarker(frame, marker, delayMarker) }
+
+func disableMarker(frame *media.Frame, markers ...[]byte) []byte {
 	data := frame.Data
-	for _, active := range [...][]byte{marker, delayMarker} {
+	for _, active := range markers {
 		if bytes.Contains(getSearchedData(frame), active) {
 			data = bytes.ReplaceAll(data, active, slices.Concat(active[:len(active)-1], []byte("0")))
 		}

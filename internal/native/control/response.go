@@ -31,11 +31,13 @@ const (
 	StatusShowEnded
 	// StatusSessionLimit ends a session because its subject has opened too many newer ones.
 	StatusSessionLimit
+	// StatusGuestLeft ends a session whose show is no longer a guest of the token's show. It may become one again.
+	StatusGuestLeft
 )
 
 var statusNames = [...]string{
 	"ok", "pending", "challenge", "redirect", "retry_after", "path_changed", "unknown_connection", "no_quorum",
-	"spent", "session_expired", "unauthorized", "token_expired", "revoked", "show_ended", "session_limit",
+	"spent", "session_expired", "unauthorized", "token_expired", "revoked", "show_ended", "session_limit", "guest_left",
 }
 
 // StatusCount is the number of defined statuses.

@@ -60,7 +60,7 @@ func (c *connection) rewindMedia(now time.Time, continuation []byte, hasMoved bo
 
 func (c *connection) pollMedia(now time.Time) time.Time {
 	// After a pause of the process, queued requests get here before Poll closes a connection that has timed out.
-	if c.session.isSuspended(now) || c.handshake.hasTimedOut(now) {
+	if c.session.isSuspended(now) || c.handshake.hasTimedOut(now) || !c.session.BeginRead(now) {
 		return time.Time{}
 	}
 	writer := c.media.srtp.sender
@@ -72,6 +72,7 @@ func (c *connection) pollMedia(now time.Time) time.Time {
 	}
 	c.media.sender.SetTCP(writer.Path.TCP)
 	deadline := c.media.sender.Poll(now, writer)
+	c.session.EndRead()
 	c.session.HoldEndTime = c.media.sender.GetHoldEndTime()
 	if c.media.sender.NeedsPreciseTimers() {
 		c.session.RequestPreciseWake(now, deadline)

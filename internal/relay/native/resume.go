@@ -105,7 +105,7 @@ func (h *Handler) refuseResume(now time.Time, request inboundRequest, tickets *a
 		return &control.Response{Transaction: transaction, Status: status}
 	case !group.GetWallTime().Before(tickets.Expiry) || isUsed && *firstUse != transaction:
 		return &control.Response{Transaction: transaction, Status: control.StatusSpent}
-	case status == control.StatusRetryAfter || h.server.isPostponed(tickets.Identity.SubjectHash, tickets.Show):
+	case status == control.StatusRetryAfter || h.server.isPostponed(tickets.Identity.GetLimitedSubject(tickets.Show), tickets.Show):
 		return h.server.buildRefusal(tickets.Show, transaction)
 	case isUsed:
 		// A late copy of a closed resume must not get StatusSpent, which would make the viewer drop its other tickets.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/access/pass"
+	"github.com/liverelay/liverelay/internal/cluster/route"
 	"github.com/liverelay/liverelay/internal/native/chunk"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/relay/admission"
@@ -54,24 +55,32 @@ type session struct {
 func (s *session) isOpen() bool { return s.state == sessionPlaying || s.state == sessionSuperseded }
 
 // verifyToken saves the verification of the signature if joinPass vouches for token. joinPass may be nil.
-func (s *session) verifyToken(token string, joinPass *pass.Pass) (auth.Identity, error) {
+func (s *session) verifyToken(token string, joinPass *pass.Pass, findParent func() string) (auth.Identity, error) {
 	wallTime := s.server.group.GetWallTime()
 	if joinPass != nil {
 		if identity, isMatch := joinPass.MatchToken(token, wallTime); isMatch {
 			return joinPass.MakeSessionIdentity(identity), nil
 		}
 	}
-	verified, err := s.server.options.Tokens.VerifyClaims(token, s.Show, auth.RoleViewer, wallTime)
+	verified, err := s.server.options.Tokens.VerifyPlayback(token, s.Show, wallTime, findParent)
 	return verified.MakeSessionIdentity(), err
 }
 
-// admitToken verifies a viewer's token and its access to the show. It takes no slot.
-func (s *session) admitToken(hello *control.Hello, joinPass *pass.Pass) (auth.Identity, control.Status) {
+// admitToken verifies a viewer's token and its access to the show. It takes no slot. joinAge is the time since the join's
+// first request.
+func (s *session) admitToken(hello *control.Hello, joinPass *pass.Pass, joinAge time.Duration) (auth.Identity, control.Status) {
 	group := s.server.group
-	identity, err := s.verifyToken(hello.Token, joinPass)
+	lacksLiveRoute := false
+	identity, err := s.verifyToken(hello.Token, joinPass, func() string {
+		entry := group.Cascade.Routes().Find(s.Show)
+		lacksLiveRoute = !entry.IsLive(time.Now())
+		return entry.Parent
+	})
 	switch {
-	case errors.Is(err, auth.ErrKeyPending):
+	case errors.Is(err, auth.ErrKeyPending), lacksLiveRoute && joinAge < route.MaxArrivalDelay:
 		return identity, control.StatusPending
+	case lacksLiveRoute && err == nil:
+		return identity, control.StatusGuestLeft
 	case errors.Is(err, auth.ErrTokenExpired):
 		return identity, control.StatusTokenExpired
 	case err != nil:
@@ -87,7 +96,7 @@ func (s *session) admitToken(hello *control.Hello, joinPass *pass.Pass) (auth.Id
 
 // join opens a new session for an admitted identity, or returns why not.
 func (s *session) join(identity auth.Identity) control.Status {
-	if s.server.isPostponed(identity.SubjectHash, s.Show) || !s.AcquireSlot() {
+	if s.server.isPostponed(identity.GetLimitedSubject(s.Show), s.Show) || !s.AcquireSlot() {
 		return control.StatusRetryAfter
 	}
 	s.AssignIdentity(identity)

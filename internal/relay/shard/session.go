@@ -102,6 +102,8 @@ type Session struct {
 
 	state     State
 	holdsSlot bool
+	// playsGuest means that the session may read its feed only between BeginRead and EndRead.
+	playsGuest bool
 
 	workingSets workingSets
 
@@ -204,6 +206,7 @@ func (s *Session) reportJoin() {
 // AttachFeed makes the session take over feed in place of any earlier one, and be polled at its new frames.
 func (s *Session) AttachFeed(feed *cascade.Feed) {
 	s.releaseFeed()
+	s.playsGuest = s.Identity.Link.RequiresGuest(s.Show)
 	if s.feed = feed; s.Identity.IsHidden {
 		feed.SetViewerHidden(true)
 	}

@@ -67,6 +67,11 @@ func (s *Server) createSession(
 	if err := toRPCError(status); err != nil {
 		return signaling.SessionState{}, err
 	}
+	if request.Parent != "" {
+		if err := s.group.Cascade.CheckGuest(request.Show, request.Parent); err != nil {
+			return signaling.SessionState{}, rpc.NewError(http.StatusConflict, "%v", err)
+		}
+	}
 	shards := s.group.Shards()
 	owner := shards[s.creationCount.Add(1)%uint32(len(shards))]
 	local := generateSessionCredentials(signaling.GenerateSessionKey())

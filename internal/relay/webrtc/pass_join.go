@@ -35,28 +35,36 @@ var allPassResults = []pass.Result{
 type pendingJoinCounter struct {
 	mutex        sync.Mutex
 	totalCount   int
-	countsByPass map[[pass.Size]byte]int
+	countsByPass map[pendingJoinKey]int
+}
+
+// pendingJoinKey includes the show, because one pass joins a show and all its guests at once.
+type pendingJoinKey struct {
+	pass [pass.Size]byte
+	show string
 }
 
 // addJoin returns false at a limit.
 func (c *pendingJoinCounter) addJoin(join *signaling.PassJoin) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.totalCount == maxPendingJoinCount || c.countsByPass[join.Pass] == maxPendingJoinsPerPass {
+	key := pendingJoinKey{join.Pass, join.Show}
+	if c.totalCount == maxPendingJoinCount || c.countsByPass[key] == maxPendingJoinsPerPass {
 		return false
 	}
 	c.totalCount++
-	c.countsByPass[join.Pass]++
+	c.countsByPass[key]++
 	return true
 }
 
 func (c *pendingJoinCounter) removeJoin(join *signaling.PassJoin) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	key := pendingJoinKey{join.Pass, join.Show}
 	c.totalCount--
-	c.countsByPass[join.Pass]--
-	if c.countsByPass[join.Pass] == 0 {
-		delete(c.countsByPass, join.Pass)
+	c.countsByPass[key]--
+	if c.countsByPass[key] == 0 {
+		delete(c.countsByPass, key)
 	}
 }
 
@@ -74,8 +82,8 @@ func (s *Server) startPassJoin(now time.Time, owner *shard.Shard, path udpio.Pat
 func (s *Server) admitPassJoin(
 	now time.Time, owner *shard.Shard, path udpio.Path, check *peer.Check, join *signaling.PassJoin,
 ) (*session, pass.Result) {
-	opened, secret, err := pass.OpenWithVerifier(
-		s.options.Keyring, s.options.Tokens, join.Pass[:], join.Show, s.group.GetWallTime())
+	opened, secret, err := pass.OpenForJoin(
+		s.options.Keyring, s.options.Tokens, join.Pass[:], join.Show, s.group.GetWallTime(), s.group.Cascade.Routes().FindLiveParent)
 	if errors.Is(err, pass.ErrExpired) {
 		return nil, pass.ResultExpired
 	}
@@ -157,7 +165,7 @@ func (s *session) pollPassJoin(now time.Time) time.Time {
 		return s.mediaStartDeadline
 	}
 	s.transport.SetEndpoint(s.startSending(now, signaling.NewPassParameters()))
-	return s.transport.Poll(now, s.Shard().Conn())
+	return s.pollTransport(now)
 }
 
 // releasePassJoin runs when the session ends. A browser's checks go on until its consent expires, and must not

@@ -11,11 +11,12 @@ import (
 
 func (s *Server) waitForCues(ctx context.Context, request signaling.CueRequest) (signaling.CueList, error) {
 	var log *ingest.CueLog
+	var parent string
 	findLog := func(_ time.Time, session *session) (signaling.SessionState, error) {
 		if session.host == nil {
 			return signaling.SessionState{}, errUnknownSession
 		}
-		log = &session.host.Cues
+		log, parent = &session.host.Cues, session.host.GetParent()
 		return signaling.SessionState{}, nil
 	}
 	if _, err := s.callBoundSession(ctx, request.SessionReference, findLog); err != nil {
@@ -25,7 +26,7 @@ func (s *Server) waitForCues(ctx context.Context, request signaling.CueRequest) 
 	defer cancel()
 	messages, nextIndex := log.WaitForCues(ctx, request.FirstIndex)
 	now := s.group.Cascade.GetRegionTime()
-	list := signaling.CueList{NextIndex: nextIndex, TimeMillis: now.UnixMilli(), Cues: []cue.Message{}}
+	list := signaling.CueList{NextIndex: nextIndex, TimeMillis: now.UnixMilli(), Cues: []cue.Message{}, Parent: parent, Guests: log.GetGuests()}
 	for _, message := range messages {
 		if !message.IsExpired(now) {
 			list.Cues = append(list.Cues, message)

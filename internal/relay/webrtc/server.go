@@ -72,7 +72,7 @@ func NewServer(group *shard.Group, options Options) (*Server, error) {
 		pool:         peer.NewPool(options.WorkerCount),
 		routes:       routeTable{byKey: map[string]*session{}, byPath: map[udpio.Path]pathRoute{}},
 		counters:     metric.NewCounterSet(metric.NewFactory(group.Registerer), counterDefinitions),
-		pendingJoins: pendingJoinCounter{countsByPass: map[[pass.Size]byte]int{}},
+		pendingJoins: pendingJoinCounter{countsByPass: map[pendingJoinKey]int{}},
 		passResults:  newPassResultCounters(metric.NewFactory(group.Registerer)),
 	}, nil
 }

@@ -112,7 +112,7 @@ func (s *Server) openSession(
 func (s *session) startReceiving(now time.Time, request *signaling.CreateSessionRequest) *rtpmedia.Receiver {
 	host := origin.Host{
 		Identity: request.Identity, Subject: request.Subject, Settings: request.Settings, IsStandby: request.Standby,
-		OfferTime: s.server.group.Cascade.NewOfferTime(), PreviousID: request.HostID,
+		OfferTime: s.server.group.Cascade.NewOfferTime(), PreviousID: request.HostID, Parent: request.Parent,
 	}
 	s.hostID, s.hostKey = host.ID(), hostKey{s.Show, request.Standby}
 	s.server.hosts.addCount(s.hostKey, 1)
@@ -187,9 +187,11 @@ func (s *session) Poll(now time.Time) time.Time {
 	if isClosed := s.finishDueMove(now); isClosed {
 		return time.Time{}
 	}
-	deadline := s.transport.Poll(now, s.Shard().Conn())
+	deadline := s.pollTransport(now)
 	s.startBatch(now)
 	switch {
+	case s.State() == shard.StateClosed:
+		return time.Time{}
 	case s.passJoin != nil && s.sender == nil:
 		deadline = transport.PickEarlier(deadline, s.pollPassJoin(now))
 	case !s.hasConnected && s.transport.IsConnected():
@@ -205,6 +207,15 @@ func (s *session) Poll(now time.Time) time.Time {
 		s.sampleRendition()
 	}
 	return deadline
+}
+
+// pollTransport may close the session.
+func (s *session) pollTransport(now time.Time) time.Time {
+	if !s.BeginRead(now) {
+		return time.Time{}
+	}
+	defer s.EndRead()
+	return s.transport.Poll(now, s.Shard().Conn())
 }
 
 func (s *session) recordConnection() {

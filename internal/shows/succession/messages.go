@@ -26,6 +26,8 @@ type Publisher struct {
 	TokenIssuedAt int64
 	Subject       string
 	IsStandby     bool
+	// Parent is the claim that makes the show a guest of another.
+	Parent string
 	// Settings are the token's claims.
 	Settings shows.Settings
 }

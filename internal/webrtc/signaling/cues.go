@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/media/cue"
+	"github.com/liverelay/liverelay/internal/shows"
 )
 
 // MaxCueWait is how long a relay holds a CueRequest. It is below the read timeout of a gateway's connections.
@@ -26,6 +27,9 @@ type CueList struct {
 	// TimeMillis is the relay's Unix time.
 	TimeMillis int64         `json:"time_ms"`
 	Cues       []cue.Message `json:"cues"`
+	// Parent is set for a guest. Guests are those of the show, or of Parent. A change of them advances NextIndex.
+	Parent string        `json:"parent,omitempty"`
+	Guests []shows.Guest `json:"guests,omitempty"`
 }
 
 // WaitForCues returns the session's cues from firstIndex on, or none after MaxCueWait. sessionURL is URL, or its

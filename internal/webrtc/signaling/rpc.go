@@ -30,7 +30,8 @@ type CreateSessionRequest struct {
 	Protocol Protocol
 	Show     string
 	Identity auth.Identity
-	// Subject and Settings are the claims of a publisher's token.
+	// Subject, Parent and Settings are the claims of a publisher's token.
+	Parent   string         `json:",omitempty"`
 	Subject  string         `json:",omitempty"`
 	Settings shows.Settings `json:",omitzero"`
 	// Standby marks a WHIP feed that viewers get only while the show has no other.
