@@ -30,15 +30,19 @@ func (c sdkCluster) fetchPass(show, token string) *control.PassDocument {
 
 // preparePassJoin returns what player.js derives from document for one session of sdkShow.
 func (c sdkCluster) preparePassJoin(document *control.PassDocument) *signaling.Session {
+	return c.preparePassJoinOf(sdkShow, document)
+}
+
+func (c sdkCluster) preparePassJoinOf(show string, document *control.PassDocument) *signaling.Session {
 	certificate, err := peer.GenerateCertificate()
 	requireNoError(c.t, err)
-	join := signaling.PassJoin{Show: sdkShow}
+	join := signaling.PassJoin{Show: show}
 	join.Pass = [pass.Size]byte(document.Sealed)
 	join.CertificateDigest = sha256.Sum256(certificate.Certificate[0])
 	rand.Read(join.Nonce[:])
 	credentials := signaling.DerivePassCredentials(control.Key(document.Secret), join.FormatUfrag())
 	relay := document.Relays[0]
-	endpointURL := signaling.BuildEndpointURL(c.GetGatewayURL(), sdkShow, signaling.WHEP)
+	endpointURL := signaling.BuildEndpointURL(c.GetGatewayURL(), show, signaling.WHEP)
 	return &signaling.Session{
 		URL:        fmt.Sprintf("%s/%016x-%s", endpointURL, uint64(relay.ID), signaling.DeriveSessionKey(credentials.Ufrag)),
 		Parameters: signaling.NewPassParameters(),
