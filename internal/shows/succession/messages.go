@@ -27,7 +27,7 @@ type Publisher struct {
 	Subject       string
 	IsStandby     bool
 	// Parent is the claim that makes the show a guest of another.
-	Parent string
+	Parent string `cbor:",omitempty"`
 	// Settings are the token's claims.
 	Settings shows.Settings
 }
