@@ -684,4 +684,20 @@ The four runs that did not pass were consecutive, and the only ones with over 1%
 | brownout, 1023 | Impaired seconds in the fault, % | 7.8 | 7.2 |
 | gray-failures, 1024 | First frame p99, ms | 832 | 456 |
 
-The causes of the later smooth start and of the lower admitted share are not known.
+The cause of the lower admitted share is not known.
+
+b34d2bcf has the fixes for the [smooth start](slow-machines.md#hedges) and the [first frame](joins-during-faults.md#passes-and-an-isolated-relay). It alternated with 909628e at `cores32`, once per cell. The two seeds of
+experience ran side by side, on 16 cores each. All runs were valid. Steal time was under 0.5%, except for 3.9% in the showtime run of 909628e, which is the only one that failed.
+
+| Scenario, seeds | Figure | 909628e | b34d2bcf |
+|---|---|---|---|
+| showtime, 1041; 1042 | `smooth_start_ms` p95 | 1,054; not run | 431; 425 |
+| | First frame p99, ms | **3,214**; not run | 461; 457 |
+| experience, 1022; 712 | First frame p99, ms | 474; 504 | 462; 479 |
+| | Impaired seconds up to second 65, % | 0.30; 0.29 | 0.18; 0.18 |
+| | Settled p95, ms | 1,499; 1,575 | 1,420; 1,538 |
+| | Notice the crash, % | 1.3; 2.9 | 2.3; 2.0 |
+| | `reconnect_pct` in the pause ([why it stays](conditional-resume.md#waiting-until-a-pause-is-ruled-out)) | 5.5; 6.8 | **98.3; 99.5** |
+| slow-relays, 1045 | First frame p99 in the fault, ms | Not run | 463 |
+
+That showtime run of 909628e is a poor baseline. Its two good runs in the first table had a smooth start of 449 and 457 ms.
