@@ -82,7 +82,7 @@ func TestParentTokenPlaysAGuestOnlyWhileItIsLinked(t *testing.T) {
 	token := signViewer(sdkShow, "buyer")
 	guestList := c.readInBandGuests(token)
 	guestToken := c.signLinkedToken("ann", sdkShow)
-	publisher, _ := c.publishWithToken("ann", guestToken)
+	c.publishWithToken("ann", guestToken)
 	waitForPattern(t, `\[\{ann user-ann\}\]`, guestList)
 	_, state := requireResponse(t, http.StatusOK, "GET", c.getShowURL(sdkShow)+"/state", token, "")
 	requireContains(t, state, `"guests":[{"show":"ann","subject":"user-ann"}]`)
@@ -117,7 +117,7 @@ func TestParentTokenPlaysAGuestOnlyWhileItIsLinked(t *testing.T) {
 	// A later publisher takes the name for a show of its own.
 	ownViewer := c.playShowWith("ann", signViewer("ann", ""))
 	ownViewer.waitForFrames()
-	publisher, _ = c.publishWithToken("ann", c.signLinkedToken("ann", ""))
+	publisher, _ := c.publishWithToken("ann", c.signLinkedToken("ann", ""))
 	laterViewer.waitForError(errGuestHasLeft)
 	listeningHost.waitForError(errGuestHasLeft)
 	ownViewer.waitForFrames()

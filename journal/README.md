@@ -63,6 +63,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [browser-engine](browser-engine.md): the SDK's engine over WebTransport, and why it is not shipped yet
 - [gateway-failover](gateway-failover.md): how publishers and browsers leave a dead region
 - [phone-publisher](phone-publisher.md): the SDK's publisher, its rate control, and the timeouts of all publishers
+- [guests](guests.md): linked shows, their limit without the registry, and access when a name is reused
 - [tiles](tiles.md): renditions by an element's size, and viewers that do not count
 - [browser-recovery](browser-recovery.md): silence detection and deferred answers
 

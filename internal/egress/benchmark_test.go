@@ -41,7 +41,7 @@ func storeLongIndex(b *testing.B, catalog *recording.Catalog, renditionCount int
 		if window%5 == 0 {
 			cues = []sample.Cue{{ID: fmt.Sprint("lot-", window), Data: []byte(`{"sku":"A12","price":19}`), Time: samples[0].Time}}
 		}
-		entry, _, err := recording.EncodeSegment(frames[0].Generation, window, samples, cues)
+		entry, _, err := recording.EncodeSegment(frames[0].Generation, "", window, samples, cues)
 		entries = append(entries, entry)
 		if id := recording.FindPage(entry.Generation, window); err == nil && (id != recording.FindPage(entry.Generation, window+1) || window == firstWindow+windowCount-1) {
 			var page *recording.PageWriter

@@ -34,6 +34,8 @@ type showRequest struct {
 	IsIndependent bool        `json:"is_independent,omitempty"`
 	Width         int         `json:"width,omitempty"`
 	RecordingID   string      `json:"recording_id,omitempty"`
+	// Link, unless it is zero, must be that of the show.
+	Link Link `json:"link,omitzero"`
 }
 
 type variantsResponse struct {

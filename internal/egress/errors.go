@@ -24,6 +24,8 @@ var errorStatuses = map[error]int{
 	thumbnail.ErrBusy:       http.StatusServiceUnavailable,
 }
 
+func isNotFound(err error) bool { return errors.Is(err, recording.ErrNotFound) }
+
 // convertError logs an error without a status, whose text may name the storage and so is not for viewers.
 func (s *Server) convertError(show string, err error) *rpc.Error {
 	if failure, hasStatus := errors.AsType[*rpc.Error](err); hasStatus {

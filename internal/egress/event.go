@@ -25,9 +25,10 @@ func BuildReadyEvent(show string, description recording.Description) (state.Even
 		CueCount        int                        `json:"cue_count"`
 		GapCount        int                        `json:"gap_count"`
 		Gaps            []recording.GapDescription `json:"gaps"`
+		Parent          string                     `json:"parent,omitempty"`
 	}{
 		description.ID, description.StartTime, description.EndTime, description.DurationSeconds,
-		len(description.Cues), len(description.Gaps), description.Gaps[:min(len(description.Gaps), maxEventGapCount)],
+		len(description.Cues), len(description.Gaps), description.Gaps[:min(len(description.Gaps), maxEventGapCount)], description.Parent,
 	})
 	id := fmt.Sprintf("recording_%s_%016x", description.ID, xxhash.Sum64String(show+string(data)))
 	return state.Event{ID: id, Type: "recording.ready", Show: show, Data: data}, err

@@ -52,12 +52,13 @@ func fetchCached[Response any](
 	return answers.Get(ctx, request, func(ctx context.Context) (Response, error) { return callPrimary[Response](ctx, client, path, request) })
 }
 
-func (s *Server) serveThumbnail(writer http.ResponseWriter, request *http.Request, show string) error {
+func (s *Server) serveThumbnail(writer http.ResponseWriter, request *http.Request, call showRequest) error {
 	width, err := parseWidth(request.URL.Query().Get("width"))
 	if err != nil {
 		return err
 	}
-	picture, err := fetchCached(request.Context(), s.options.Client, s.fetchedThumbnails, thumbnailPath, showRequest{Show: show, Width: width})
+	call.Width = width
+	picture, err := fetchCached(request.Context(), s.options.Client, s.fetchedThumbnails, thumbnailPath, call)
 	if err == nil {
 		writer.Header().Set("Liverelay-Capture-Time", sample.ConvertToTime(picture.CaptureTime).Format(time.RFC3339Nano))
 		writeBody(writer, "image/jpeg", picture.JPEG)
@@ -65,13 +66,13 @@ func (s *Server) serveThumbnail(writer http.ResponseWriter, request *http.Reques
 	return err
 }
 
-func (s *Server) buildThumbnail(ctx context.Context, request showRequest) (response thumbnailResponse, err error) {
-	response.JPEG, response.CaptureTime, err = s.thumbnails.GetJPEG(ctx, request.Show, request.Width)
+func (s *Server) buildThumbnail(ctx context.Context, liveKey string, request showRequest) (response thumbnailResponse, err error) {
+	response.JPEG, response.CaptureTime, err = s.thumbnails.GetJPEG(ctx, liveKey, request.Width)
 	return response, err
 }
 
-func (s *Server) serveLiveVariants(writer http.ResponseWriter, request *http.Request, show string) error {
-	response, err := fetchCached(request.Context(), s.options.Client, s.fetchedVariants, variantsPath, showRequest{Show: show})
+func (s *Server) serveLiveVariants(writer http.ResponseWriter, request *http.Request, call showRequest) error {
+	response, err := fetchCached(request.Context(), s.options.Client, s.fetchedVariants, variantsPath, call)
 	if err != nil {
 		return err
 	}
@@ -86,15 +87,15 @@ func writeVariants(writer http.ResponseWriter, variants []packager.Variant, quer
 	return err
 }
 
-func (s *Server) listLiveVariants(ctx context.Context, request showRequest) (variantsResponse, error) {
-	session, err := s.hub.OpenSession(ctx, request.Show)
+func (s *Server) listLiveVariants(ctx context.Context, liveKey string, _ showRequest) (variantsResponse, error) {
+	session, err := s.hub.OpenSession(ctx, liveKey)
 	if err != nil {
 		return variantsResponse{}, err
 	}
 	return variantsResponse{Variants: session.ListVariants(), JoinNumber: session.FindJoinNumber()}, nil
 }
 
-func (s *Server) serveLivePlaylist(writer http.ResponseWriter, request *http.Request, show string) error {
+func (s *Server) serveLivePlaylist(writer http.ResponseWriter, request *http.Request, call showRequest) error {
 	track, err := parsePlaylistName(request)
 	if err != nil {
 		return err
@@ -103,7 +104,8 @@ func (s *Server) serveLivePlaylist(writer http.ResponseWriter, request *http.Req
 	if err != nil {
 		return err
 	}
-	playlist, err := fetchCached(request.Context(), s.options.Client, s.fetchedPlaylists, playlistPath, showRequest{Show: show, Track: track})
+	call.Track = track
+	playlist, err := fetchCached(request.Context(), s.options.Client, s.fetchedPlaylists, playlistPath, call)
 	if err == nil {
 		writeBody(writer, playlistType, markIndependentSegments(playlist, joinNumber))
 	}
@@ -112,30 +114,30 @@ func (s *Server) serveLivePlaylist(writer http.ResponseWriter, request *http.Req
 
 // buildLivePlaylist gives all viewers the same URIs, so that a CDN holds each segment once. Only a playlist reveals
 // them. The signature is in the path, because a CDN may leave the query out of its key.
-func (s *Server) buildLivePlaylist(ctx context.Context, request showRequest) ([]byte, error) {
-	session, err := s.hub.OpenSession(ctx, request.Show)
+func (s *Server) buildLivePlaylist(ctx context.Context, liveKey string, request showRequest) ([]byte, error) {
+	session, err := s.hub.OpenSession(ctx, liveKey)
 	if err != nil {
 		return nil, err
 	}
 	playlist, key := session.BuildPlaylist(request.Track), s.options.GetSigningKeys()[0]
 	for index, item := range playlist.Items {
 		name := fmt.Sprintf(liveSegmentFormat, request.Track, item.StartTime/live.SegmentDuration)
-		playlist.Items[index].URI = "segments/" + signSegment(key, request.Show, name) + "/" + name
+		playlist.Items[index].URI = "segments/" + signSegment(key, liveKey, name) + "/" + name
 	}
 	return playlist.Marshal("")
 }
 
-func signSegment(key []byte, show, name string) string {
+func signSegment(key []byte, liveKey, name string) string {
 	digest := hmac.New(sha256.New, key)
-	digest.Write([]byte(show + "/" + name))
+	digest.Write([]byte(liveKey + "/" + name))
 	return fmt.Sprintf("%x", digest.Sum(nil)[:signatureSize])
 }
 
 func (s *Server) serveLiveSegment(writer http.ResponseWriter, request *http.Request, show string) error {
 	name, isIndependent := strings.CutPrefix(request.PathValue("segment"), independentPrefix)
-	fetched := showRequest{Show: show, IsIndependent: isIndependent}
+	fetched := showRequest{Show: show, IsIndependent: isIndependent, Link: s.options.FindLink(show)}
 	isSigned := slices.ContainsFunc(s.options.GetSigningKeys(), func(key []byte) bool {
-		return hmac.Equal([]byte(signSegment(key, show, name)), []byte(request.PathValue("signature")))
+		return hmac.Equal([]byte(signSegment(key, formatLiveKey(show, fetched.Link), name)), []byte(request.PathValue("signature")))
 	})
 	if _, err := fmt.Sscanf(name, liveSegmentFormat, &fetched.Track, &fetched.Number); err != nil || !isSigned {
 		return rpc.NewError(http.StatusForbidden, "the segment's URL is not from a playlist")
@@ -148,9 +150,9 @@ func (s *Server) serveLiveSegment(writer http.ResponseWriter, request *http.Requ
 	return err
 }
 
-func (s *Server) buildLiveSegment(ctx context.Context, request showRequest) ([]byte, error) {
+func (s *Server) buildLiveSegment(ctx context.Context, liveKey string, request showRequest) ([]byte, error) {
 	return s.builtSegments.Get(ctx, request, func(ctx context.Context) ([]byte, error) {
-		segment, read, err := s.hub.FindSegment(request.Show, request.Track, request.Number)
+		segment, read, err := s.hub.FindSegment(liveKey, request.Track, request.Number)
 		if err != nil {
 			return nil, err
 		}

@@ -49,35 +49,53 @@ func (s *Server) listRecordings(ctx context.Context, request showRequest) (Recor
 func (s *Server) serveRecordings(writer http.ResponseWriter, request *http.Request, show string) error {
 	list, err := s.listRecordings(request.Context(), showRequest{Show: show})
 	if err == nil {
+		err = s.filterRecordings(request, show, &list)
+	}
+	if err == nil {
 		rpc.WriteJSON(writer, http.StatusOK, list)
 	}
 	return err
 }
 
-// findRecording reads the state after the index, because a generation is open before it has one.
-func (s *Server) findRecording(ctx context.Context, show, id string) (found *recording.Recording, isOpen bool, err error) {
-	if found, err = s.options.Catalog.FindRecording(ctx, show, id); err != nil {
-		return nil, false, err
-	}
-	open, err := s.options.Catalog.ListOpenGenerations(ctx, show)
-	return found, found.IsOpen(open[show]), err
+// checkOpen must follow the reading of the index, because a generation is open before it has one.
+func (s *Server) checkOpen(ctx context.Context, found *recording.Recording) (isOpen bool, _ error) {
+	open, err := s.options.Catalog.ListOpenGenerations(ctx, found.Show)
+	return found.IsOpen(open[found.Show]), err
 }
 
-func (s *Server) deleteRecording(ctx context.Context, request showRequest) (struct{}, error) {
-	found, isOpen, err := s.findRecording(ctx, request.Show, request.RecordingID)
-	if err == nil && isOpen {
-		err = rpc.NewError(http.StatusConflict, "the recording is not ready; end its show, and wait for recording.ready")
+// deleteRecording deletes the guests' recordings first, so that a repetition finds what is left of them.
+func (s *Server) deleteRecording(ctx context.Context, request showRequest) (none struct{}, _ error) {
+	found, err := s.options.Catalog.FindRecording(ctx, request.Show, request.RecordingID)
+	if err != nil {
+		return none, err
 	}
-	if err == nil {
-		err = s.options.Catalog.DeleteRecording(ctx, found, time.Now())
+	guests, err := s.options.Catalog.ListGuestRecordings(ctx, found)
+	if err != nil {
+		return none, err
 	}
-	return struct{}{}, err
+	all := append(guests, found)
+	for _, next := range all {
+		if isOpen, err := s.checkOpen(ctx, next); err != nil {
+			return none, err
+		} else if isOpen {
+			return none, rpc.NewError(http.StatusConflict, "the recording of %q is not ready; end its show, and wait for recording.ready", next.Show)
+		}
+	}
+	for _, next := range all {
+		if err := s.options.Catalog.DeleteRecording(ctx, next, time.Now()); err != nil {
+			return none, err
+		}
+	}
+	return none, nil
 }
 
 func (s *Server) loadReplay(request *http.Request, show string) (result replay, err error) {
 	ctx, cancel := context.WithTimeout(request.Context(), storageTimeout)
 	defer cancel()
-	if result.source, result.isOpen, err = s.findRecording(ctx, show, request.PathValue("id")); err == nil {
+	if result.source, err = s.findPermittedRecording(ctx, request, show); err != nil {
+		return result, err
+	}
+	if result.isOpen, err = s.checkOpen(ctx, result.source); err == nil {
 		result.Timeline, err = s.options.Catalog.LoadTimeline(ctx, result.source)
 	}
 	return result, err
@@ -106,8 +124,12 @@ func (s *Server) loadRange(request *http.Request, show string) (replay, recordin
 
 func (s *Server) serveDescription(writer http.ResponseWriter, request *http.Request, show string) error {
 	loaded, err := s.loadReplay(request, show)
-	if err == nil {
-		rpc.WriteJSON(writer, http.StatusOK, loaded.Describe(loaded.source.Summarize(loaded.isOpen)))
+	if err != nil {
+		return err
+	}
+	description := loaded.Describe(loaded.source.Summarize(loaded.isOpen))
+	if description.Guests, err = s.describeGuests(request.Context(), loaded.source); err == nil {
+		rpc.WriteJSON(writer, http.StatusOK, description)
 	}
 	return err
 }
@@ -154,7 +176,7 @@ func (s *Server) serveReplayPlaylist(writer http.ResponseWriter, request *http.R
 func (s *Server) serveReplaySegment(writer http.ResponseWriter, request *http.Request, show string) error {
 	ctx, cancel := context.WithTimeout(request.Context(), storageTimeout)
 	defer cancel()
-	source, err := s.options.Catalog.FindRecording(ctx, show, request.PathValue("id"))
+	source, err := s.findPermittedRecording(ctx, request, show)
 	if err != nil {
 		return err
 	}

@@ -28,6 +28,7 @@ import (
 	"github.com/liverelay/liverelay/internal/egress/sample"
 	"github.com/liverelay/liverelay/internal/egress/thumbnail"
 	"github.com/liverelay/liverelay/internal/ids"
+	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/support/metric"
 )
 
@@ -39,6 +40,15 @@ const (
 	writeTimeout = time.Minute
 )
 
+// Scope is what a request reads.
+type Scope uint8
+
+// The scopes.
+const (
+	ScopeLive Scope = iota
+	ScopeRecordings
+)
+
 // Options configures a Server.
 type Options struct {
 	Client  Client
@@ -47,8 +57,10 @@ type Options struct {
 	IsLive  func(show string) bool
 	// FindEndTime returns when an operator has last ended show, or zero.
 	FindEndTime func(show string) time.Time
-	// AuthorizeViewer returns an *rpc.Error unless token lets its holder watch show now.
-	AuthorizeViewer func(token, show string) error
+	FindLink    func(show string) Link
+	// AuthorizeViewer returns an *rpc.Error unless token is a viewer's that is valid now. If it is for another show, that
+	// is parent. With ScopeLive, show must then be its guest, and otherwise the caller must check that it was.
+	AuthorizeViewer func(token, show string, scope Scope) (parent string, err error)
 	// GetSigningKeys returns the keys for the URLs of live segments, which all servers share. The first one signs.
 	GetSigningKeys func() [][]byte
 
@@ -76,13 +88,16 @@ type Server struct {
 
 // NewServer returns a server that works until lifetime ends.
 func NewServer(lifetime context.Context, options Options) *Server {
+	source := func(key string) (*media.Stream, func()) { return options.Source(parseLiveKey(key)) }
+	isLive := func(key string) bool { return options.IsLive(parseLiveKey(key)) }
+	findEndTime := func(key string) time.Time { return options.FindEndTime(parseLiveKey(key)) }
 	s := &Server{
 		options: options, encoder: aac.NewEncoder(options.FFmpegPath, runtime.NumCPU()),
 		hub: live.NewHub(lifetime, live.Options{
-			Source: options.Source, IsLive: options.IsLive, FindEndTime: options.FindEndTime, MaxShowCount: options.MaxLiveShowCount,
+			Source: source, IsLive: isLive, FindEndTime: findEndTime, MaxShowCount: options.MaxLiveShowCount,
 		}),
 		thumbnails: thumbnail.New(thumbnail.Options{
-			Source: options.Source, IsLive: options.IsLive, FFmpegPath: options.FFmpegPath,
+			Source: source, IsLive: isLive, FFmpegPath: options.FFmpegPath,
 			MaxShowCount: options.MaxLiveShowCount, Registerer: options.Registerer,
 		}),
 		liveCaches: newLiveCaches(), replaySegments: cache.NewForBytes[string](replayCacheSize, time.Minute),
@@ -96,10 +111,10 @@ func NewServer(lifetime context.Context, options Options) *Server {
 
 // RegisterHandlers adds the node RPC paths that a Client calls.
 func (s *Server) RegisterHandlers(mux *http.ServeMux) {
-	handleCall(s, mux, variantsPath, s.listLiveVariants)
-	handleCall(s, mux, playlistPath, s.buildLivePlaylist)
-	handleCall(s, mux, segmentPath, s.buildLiveSegment)
-	handleCall(s, mux, thumbnailPath, s.buildThumbnail)
+	handleLiveCall(s, mux, variantsPath, s.listLiveVariants)
+	handleLiveCall(s, mux, playlistPath, s.buildLivePlaylist)
+	handleLiveCall(s, mux, segmentPath, s.buildLiveSegment)
+	handleLiveCall(s, mux, thumbnailPath, s.buildThumbnail)
 	handleCall(s, mux, recordingsPath, s.listRecordings)
 	handleCall(s, mux, deleteRecordingPath, s.deleteRecording)
 }
@@ -123,18 +138,18 @@ type handler func(writer http.ResponseWriter, request *http.Request, show string
 func (s *Server) NewHTTPServer() *http.Server {
 	mux := http.NewServeMux()
 	for pattern, handle := range map[string]handler{
-		"thumbnail.jpg":                         s.requireToken(s.serveThumbnail),
-		"hls/index.m3u8":                        s.requireToken(s.serveLiveVariants),
-		"hls/{playlist}":                        s.requireToken(s.serveLivePlaylist),
+		"thumbnail.jpg":                         s.requireLiveToken(s.serveThumbnail),
+		"hls/index.m3u8":                        s.requireLiveToken(s.serveLiveVariants),
+		"hls/{playlist}":                        s.requireLiveToken(s.serveLivePlaylist),
 		"hls/init/{format}":                     serveInitialization,
 		"hls/segments/{signature}/{segment}":    s.serveLiveSegment,
-		"recordings":                            s.requireToken(s.serveRecordings),
-		"recordings/{id}":                       s.requireToken(s.serveDescription),
-		"recordings/{id}/index.m3u8":            s.requireToken(s.serveReplayVariants),
-		"recordings/{id}/clip.mp4":              s.requireToken(s.serveClip),
-		"recordings/{id}/{playlist}":            s.requireToken(s.serveReplayPlaylist),
-		"recordings/{id}/init/{format}":         s.requireToken(serveInitialization),
-		"recordings/{id}/segments/{segmentURI}": s.requireToken(s.serveReplaySegment),
+		"recordings":                            s.requireToken(ScopeRecordings, s.serveRecordings),
+		"recordings/{id}":                       s.requireToken(ScopeRecordings, s.serveDescription),
+		"recordings/{id}/index.m3u8":            s.requireToken(ScopeRecordings, s.serveReplayVariants),
+		"recordings/{id}/clip.mp4":              s.requireToken(ScopeRecordings, s.serveClip),
+		"recordings/{id}/{playlist}":            s.requireToken(ScopeRecordings, s.serveReplayPlaylist),
+		"recordings/{id}/init/{format}":         s.requireToken(ScopeRecordings, serveInitialization),
+		"recordings/{id}/segments/{segmentURI}": s.requireToken(ScopeRecordings, s.serveReplaySegment),
 	} {
 		mux.HandleFunc("GET /v1/shows/{show}/"+pattern, func(writer http.ResponseWriter, request *http.Request) {
 			// A shared cache may keep only what replaces this header.
@@ -177,7 +192,7 @@ func allowCrossOrigin(next http.Handler) http.HandlerFunc {
 	}
 }
 
-func (s *Server) requireToken(next handler) handler {
+func (s *Server) requireToken(scope Scope, next handler) handler {
 	return func(writer http.ResponseWriter, request *http.Request, show string) error {
 		token := request.URL.Query().Get("token")
 		if scheme, bearer, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
@@ -186,10 +201,11 @@ func (s *Server) requireToken(next handler) handler {
 		if token == "" {
 			return rpc.NewError(http.StatusUnauthorized, "the request requires a viewer's token, as Authorization: Bearer TOKEN or as ?token=TOKEN")
 		}
-		if err := s.options.AuthorizeViewer(token, show); err != nil {
+		parent, err := s.options.AuthorizeViewer(token, show, scope)
+		if err != nil {
 			return err
 		}
-		return next(writer, request, show)
+		return next(writer, setTokenParent(request, parent), show)
 	}
 }
 

@@ -53,12 +53,13 @@ func startTestbed(t testing.TB, objects storage.Storage) *testbed {
 		server := NewServer(t.Context(), Options{
 			Client: b.client, Catalog: recording.NewCatalog(objects), IsLive: func(show string) bool { return show == "show" },
 			Source: func(string) (*media.Stream, func()) { return b.stream, func() {} },
-			AuthorizeViewer: func(token, _ string) error {
+			AuthorizeViewer: func(token, _ string, _ Scope) (string, error) {
 				if !strings.HasPrefix(token, testToken) {
-					return rpc.NewError(http.StatusForbidden, "revoked")
+					return "", rpc.NewError(http.StatusForbidden, "revoked")
 				}
-				return nil
+				return "", nil
 			},
+			FindLink:       func(string) Link { return Link{} },
 			FindEndTime:    func(string) time.Time { return time.Time{} },
 			GetSigningKeys: func() [][]byte { return [][]byte{[]byte("key")} },
 			FFmpegPath:     testtool.FindProgram(t, "ffmpeg"), ClipDirectory: t.TempDir(), MaxLiveShowCount: 10,

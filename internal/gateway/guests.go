@@ -25,20 +25,20 @@ type PlaybackVerifier struct {
 // VerifyToken returns errors with an HTTP status. A token for another show waits briefly for a route that makes show its guest.
 func (v *PlaybackVerifier) VerifyToken(token, show string, now time.Time) (auth.VerifiedToken, error) {
 	var routeErr error
-	verified, err := v.Tokens.VerifyPlayback(token, show, now, func() string {
+	verified, err := v.Tokens.VerifyPlayback(token, show, now, func(parent string) bool {
 		entry := v.Routes.Find(show)
 		if entry.IsLive(time.Now()) {
-			return entry.Parent
+			return entry.Parent == parent
 		}
 		defer v.waiterCount.Add(-1)
 		if v.waiterCount.Add(1) > maxRouteWaiterCount {
 			routeErr = newUnavailableError("the show has no route yet")
-			return entry.Parent
+			return false
 		}
 		if entry = v.Routes.WaitUntilLive(show); !entry.IsLive(time.Now()) {
 			routeErr = errGuestLeft
 		}
-		return entry.Parent
+		return entry.Parent == parent
 	})
 	if routeErr == nil || err != nil && isClientError(routeErr) {
 		return verified, ConvertTokenError(err)

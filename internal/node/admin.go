@@ -30,7 +30,7 @@ func (n *node) registerAdminHandlers() {
 		admin.RegisterGossipIdentity(n.rpcMux, n.members, n.isDraining.Load)
 		region := &admin.Region{
 			Name: n.config.Node.Region, PeerRegions: n.config.GetPeerRegions(), StoreAddresses: n.config.Store.RPCAddresses,
-			RPCClient: n.rpcClient, Registry: n.registry, Routes: n.routes, Egress: n.newEgressClient(),
+			RPCClient: n.rpcClient, Registry: n.registry, Routes: n.routes, ListGuests: n.listGuests, Egress: n.newEgressClient(),
 			Revoke: n.revocations.Revoke, FindShowEnd: n.revocations.FindShowEnd,
 			GetTime: n.revocations.RegionTime, WaitForStoreClocks: n.revocations.WaitForStoreClocks,
 		}

@@ -45,6 +45,7 @@ func startEgress(n *node) (service, error) {
 	}
 	source := func(show string) (*media.Stream, func()) {
 		feed := manager.AcquireForJoin(show)
+		feed.ApplyLatestRoute() // The stream of a new guest must have no frame of the name's earlier publisher.
 		return feed.Stream, feed.Release
 	}
 	catalog := recording.NewCatalog(objects)
@@ -65,7 +66,8 @@ func startEgress(n *node) (service, error) {
 
 	server := egress.NewServer(n.taskContext, egress.Options{
 		Client:  n.newEgressClient(),
-		Catalog: catalog, Source: source, AuthorizeViewer: n.authorizeViewer, FindEndTime: n.findEndTime,
+		Catalog: catalog, Source: source, AuthorizeViewer: n.newViewerAuthorizer(), FindEndTime: n.findEndTime,
+		FindLink:       n.findLink,
 		IsLive:         func(show string) bool { return new(n.routes.Find(show)).IsLive(time.Now()) },
 		GetSigningKeys: func() [][]byte { return n.Keyring.DeriveNodeKeys(egressKeyLabel) },
 		FFmpegPath:     settings.FFmpeg, ClipDirectory: queueDirectory, MaxLiveShowCount: settings.MaxLiveShows,
@@ -118,17 +120,27 @@ func (n *node) listRecorderShows(yield func(recorder.Show) bool) {
 	regions := n.config.Egress.Regions
 	for _, entry := range n.routes.ListLive(time.Now()) {
 		isForeign := len(regions) > 0 && !slices.Contains(regions, entry.Origin.Region)
-		if !yield(recorder.Show{Name: entry.Show, Generation: entry.Generation, HasRecord: entry.Settings.Record, IsForeign: isForeign}) {
+		if !yield(recorder.Show{
+			Name: entry.Show, Generation: entry.Generation, HasRecord: entry.Settings.Record, Parent: entry.Parent, IsForeign: isForeign,
+		}) {
 			return
 		}
 	}
 }
 
-func (n *node) findEndTime(show string) time.Time {
-	if end, isFound := n.revocations.FindShowEnd(show); isFound {
-		return time.UnixMicro(end.Time)
+// findEndTime includes the end of a guest's parent.
+func (n *node) findEndTime(show string) (endTime time.Time) {
+	for _, name := range [...]string{show, n.routes.Find(show).Parent} {
+		if end, isFound := n.revocations.FindShowEnd(name); isFound && time.UnixMicro(end.Time).After(endTime) {
+			endTime = time.UnixMicro(end.Time)
+		}
 	}
-	return time.Time{}
+	return endTime
+}
+
+func (n *node) findLink(show string) egress.Link {
+	entry := n.routes.Find(show)
+	return egress.Link{Parent: entry.Parent, Generation: entry.LinkGeneration}
 }
 
 func (n *node) announceRecording(ctx context.Context, show string, description recording.Description) error {
@@ -139,17 +151,29 @@ func (n *node) announceRecording(ctx context.Context, show string, description r
 	return n.registry.PostEvent(ctx, event)
 }
 
-// authorizeViewer answers as a gateway does.
-func (n *node) authorizeViewer(token, show string) error {
-	if n.checkAccessData() != nil || !n.revocations.IsCurrent() {
-		return rpc.NewError(http.StatusServiceUnavailable, "this server cannot check tokens yet")
+// newViewerAuthorizer returns a function that answers as a gateway does, but refuses a publisher's token.
+func (n *node) newViewerAuthorizer() func(token, show string, scope egress.Scope) (string, error) {
+	playback := &gateway.PlaybackVerifier{Tokens: n.Verifier, Routes: n.routes}
+	return func(token, show string, scope egress.Scope) (parent string, err error) {
+		if n.checkAccessData() != nil || !n.revocations.IsCurrent() {
+			return "", rpc.NewError(http.StatusServiceUnavailable, "this server cannot check tokens yet")
+		}
+		var verified auth.VerifiedToken
+		if scope == egress.ScopeLive {
+			verified, err = playback.VerifyToken(token, show, n.getWallTime())
+		} else {
+			verified, err = n.Verifier.VerifyPlayback(token, show, n.getWallTime(), func(string) bool { return true })
+			err = gateway.ConvertTokenError(err)
+		}
+		if err != nil {
+			return "", err
+		}
+		if verified.Identity.Link.IsConversation() {
+			return "", rpc.NewError(http.StatusForbidden, "%v: it has role %q, expected %q", auth.ErrTokenScope, auth.RolePublisher, auth.RoleViewer)
+		}
+		if status := n.getAccessStatus(verified.Identity, show); status != control.StatusOK {
+			return "", rpc.NewError(http.StatusForbidden, "%s", status)
+		}
+		return verified.Parent, nil
 	}
-	identity, err := n.Verifier.VerifyToken(token, show, auth.RoleViewer, n.getWallTime())
-	if err != nil {
-		return gateway.ConvertTokenError(err)
-	}
-	if status := n.getAccessStatus(identity, show); status != control.StatusOK {
-		return rpc.NewError(http.StatusForbidden, "%s", status)
-	}
-	return nil
 }

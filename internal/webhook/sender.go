@@ -80,6 +80,7 @@ func encodeMessage(event state.Event) []byte {
 	for name, value := range map[string]any{
 		"show": event.Show, "sequence": event.Sequence, "video_sequence": event.VideoSequence,
 		"reason": event.Reason, "message": event.Message, "subject": event.Subject,
+		"guest": event.Guest, "guest_sequence": event.GuestSequence,
 	} {
 		if value != "" && value != uint64(0) {
 			data[name] = value

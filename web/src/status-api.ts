@@ -36,6 +36,7 @@ export interface Show {
   viewer_count: number;
   feed_count: number;
   bitrate: number;
+  guests?: { show: string }[];
 }
 
 export interface Feed {

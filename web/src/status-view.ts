@@ -4,7 +4,7 @@ import { createElement, getElement, updateChildren, type Content } from "./dom.j
 import {
   STORE_REPLICA_COUNT, compareNames, countVotes, hasQuorum, hasRegistry, listAlerts, listMissingNodes,
 } from "./status-alerts.js";
-import type { Feed, NodeStatus, Overview } from "./status-api.js";
+import type { Feed, NodeStatus, Overview, Show } from "./status-api.js";
 import { renderHistory } from "./status-history.js";
 import type { Region } from "./status-region.js";
 
@@ -94,11 +94,15 @@ function renderNodes(region: Region, { nodes, unreachable, down = [] }: Overview
   ]);
 }
 
+function formatGuests({ guests }: Show): string {
+  return guests ? `, with ${guests.map(({ show }) => show).join(", ")}` : "";
+}
+
 function renderShows(region: Region, { shows }: Overview): void {
   const selectedShow = region.show;
   renderTable("shows", "show-filter", ["Name", "Origin", "Viewers", "Feeds", "Mbit/s"], shows.map((show) => [
     createElement("button", { value: show.show, "aria-pressed": String(show.show === selectedShow) }, show.show),
-    show.live ? show.origin! : markProblem("no host"),
+    show.live ? show.origin! + formatGuests(show) : markProblem("no host"),
     ...[show.viewer_count, show.feed_count, show.bitrate / 1e6].map(formatNumber),
   ]));
 }

@@ -61,16 +61,16 @@ func (t *VerifiedToken) setParent(parent, show string) {
 }
 
 // VerifyPlayback checks that token lets its holder play show. Besides a viewer's token for show, it accepts that of
-// the show's parent, and the publisher's token of another participant. It calls findParent, which returns the parent of
-// show or "", only if the result depends on it.
-func (v *TokenVerifier) VerifyPlayback(token, show string, now time.Time, findParent func() string) (VerifiedToken, error) {
+// the show's parent, and the publisher's token of another participant. It calls isGuestOf, which reports whether
+// show is a guest of parent, only if the result depends on it.
+func (v *TokenVerifier) VerifyPlayback(token, show string, now time.Time, isGuestOf func(parent string) bool) (VerifiedToken, error) {
 	verified, claims, err := v.verifyAnyScope(token, now)
 	if err != nil || claims.Role == RoleViewer && claims.Show == show {
 		return verified, err
 	}
 	parent := cmp.Or(verified.Parent, claims.Show)
 	isCandidate := claims.Show != show && claims.Show != "" && (claims.Role == RoleViewer || claims.Role == RolePublisher)
-	if !isCandidate || parent != show && parent != findParent() {
+	if !isCandidate || parent != show && !isGuestOf(parent) {
 		return VerifiedToken{}, claims.newScopeError(show, RoleViewer)
 	}
 	verified.Parent, verified.Identity = parent, verified.Identity.LinkToGuest(parent)

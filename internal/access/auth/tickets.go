@@ -62,7 +62,7 @@ func (k *ticketKey) deriveSecret(nonce []byte) [32]byte {
 // SealTickets encrypts window under the regional key. sealed may travel in clear text; secret
 // proves possession and may travel only inside DTLS.
 func (k *Keyring) SealTickets(window TicketWindow) (sealed []byte, secret [32]byte) {
-	buffer := make([]byte, ticketHeaderSize, SealedTicketOverhead+len(window.Show))
+	buffer := make([]byte, ticketHeaderSize, SealedTicketOverhead+len(window.Show)+encodedLinkSize) // nonce must stay in it.
 	buffer[0] = ticketVersion
 	nonce := buffer[1:ticketHeaderSize]
 	rand.Read(nonce)

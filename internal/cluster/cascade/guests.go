@@ -17,14 +17,18 @@ func (m *Manager) CheckGuest(show, parent string) error {
 
 // BeginGuestRead is that of origin.Source. Until EndGuestRead, the caller may use only Stream and GetRegionTime.
 func (f *Feed) BeginGuestRead(parentHash [16]byte) bool {
-	source, manager := f.state.source, f.state.manager
-	if source.BeginGuestRead(parentHash) {
+	if f.state.source.BeginGuestRead(parentHash) {
 		return true
 	}
-	// The table, by which the session was admitted, gets a route before the feed does.
-	source.Update(manager.lock())
-	manager.mutex.Unlock()
-	return source.BeginGuestRead(parentHash)
+	f.ApplyLatestRoute()
+	return f.state.source.BeginGuestRead(parentHash)
+}
+
+// ApplyLatestRoute is for a reader that was admitted by the table, which gets each route before the feed does.
+func (f *Feed) ApplyLatestRoute() {
+	now := f.state.manager.lock()
+	defer f.state.manager.mutex.Unlock()
+	f.state.source.Update(now)
 }
 
 // EndGuestRead follows a BeginGuestRead that has returned true.

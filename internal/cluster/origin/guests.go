@@ -8,6 +8,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/route"
 	"github.com/liverelay/liverelay/internal/shows"
+	"github.com/liverelay/liverelay/internal/shows/succession"
 )
 
 // This file applies the rules for guests, which need only the routes. See journal/guests.md.
@@ -74,6 +75,35 @@ func (s *Source) refuseExcessGuests(now time.Time) {
 		if parent := p.report.Publisher.Parent; parent != "" && !s.mustClose(p) && !s.relay.hasGuestPosition(now, s.route.Show, parent) {
 			s.removePublication(now, p, StateRefused)
 		}
+	}
+}
+
+// findExitReason returns "" unless the publication, which enters the final state, is a guest.
+func (p *Publication) findExitReason(state State) string {
+	publisher := &p.report.Publisher
+	if publisher.Parent == "" {
+		return ""
+	}
+	switch _, isParentEnded := p.source.relay.FindEnd(publisher.Parent, publisher.TokenIssuedAt); {
+	case isParentEnded:
+		return succession.ExitParentEnded
+	case state == StateRefused:
+		return succession.ExitLimit
+	default:
+		return succession.ExitDisconnected
+	}
+}
+
+// describeGuest completes next, which follows previous, if it has a Parent.
+func describeGuest(next, previous *route.Route, subject string) {
+	if next.Parent == "" {
+		return
+	}
+	if next.LinkGeneration = next.Generation; previous.Parent == next.Parent && !previous.HasEnded {
+		next.LinkGeneration = previous.LinkGeneration
+	}
+	if len(subject) <= shows.MaxGuestSubjectSize {
+		next.Subject = subject
 	}
 }
 

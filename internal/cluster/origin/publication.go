@@ -151,6 +151,7 @@ func (p *Publication) startGeneration(now time.Time, generation media.Generation
 }
 
 func (p *Publication) finish(now time.Time, state State) {
+	p.report.ExitReason = p.findExitReason(state)
 	p.reportClose(now)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -190,9 +190,7 @@ func (s *Source) startGeneration(now time.Time, publication *Publication) {
 		Publisher: publisher.ID, Connection: publication.report.Connection, TokenIssuedAt: publisher.TokenIssuedAt,
 		Settings: publisher.Settings, IsStandby: publisher.IsStandby, Parent: publisher.Parent,
 	}}
-	if publisher.Parent != "" && len(publisher.Subject) <= shows.MaxGuestSubjectSize {
-		next.Subject = publisher.Subject
-	}
+	describeGuest(&next.Route, &previous.Route, publisher.Subject)
 	if previous.Publisher == publisher.ID {
 		next.Settings = previous.Settings // They include the backend's, which only the registry could repeat.
 	} else if publisher.IsStandby {

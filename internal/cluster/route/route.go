@@ -72,6 +72,8 @@ type Route struct {
 	// Parent is the show of which this one is a guest, or empty. Subject is that of its shows.Guest.
 	Parent  string `json:"parent,omitempty"`
 	Subject string `json:"subject,omitempty"`
+	// LinkGeneration is the first of the consecutive generations with this Parent, or 0 without one.
+	LinkGeneration media.Generation `json:"link,omitempty"`
 	// IsSilent means that the connection has sent no media for 5 s, which a relay that has just got its cache cannot tell.
 	IsSilent bool `json:"silent,omitempty"`
 	// HasEnded means that the connection is no longer the source.

@@ -87,7 +87,7 @@ func StoreFrames(t testing.TB, catalog *recording.Catalog, show string, frames [
 		if isStored != nil && !isStored(index) {
 			continue
 		}
-		entry, data, err := recording.EncodeSegment(generation, window, samples, cues)
+		entry, data, err := recording.EncodeSegment(generation, "", window, samples, cues)
 		if id := recording.FindPage(generation, window); err == nil && (page == nil || page.ID != id) {
 			page, err = catalog.OpenPage(t.Context(), show, id)
 		}

@@ -40,6 +40,8 @@ type finisher struct {
 type openShow struct {
 	firstSeenTime, checkTime, lastLiveTime time.Time
 	markedEndTime                          time.Time
+	// settledCount is the number of open generations at the latest check, or 0 if one of them was of an ended recording.
+	settledCount int
 	// changeTimes maps each version of an open recording to the time at which it was first seen.
 	changeTimes map[uint64]time.Time
 }
@@ -87,7 +89,7 @@ func (f *finisher) finishShows(ctx context.Context, now time.Time) error {
 		// A generation is about the Unix time of its start in milliseconds.
 		endTime := f.options.FindEndTime(show)
 		hasEnd := endTime.UnixMilli() >= int64(generations[0])
-		isDue := len(generations) > 1 && now.Sub(state.checkTime) >= liveCheckInterval
+		isDue := len(generations) > 1 && (len(generations) != state.settledCount || now.Sub(state.checkTime) >= liveCheckInterval)
 		if hasEnd || !isLive[show] || isDue {
 			state.checkTime = now
 			group.Go(func() error {
@@ -110,13 +112,16 @@ func (f *finisher) finishShow(ctx context.Context, now time.Time, show string, s
 		return err
 	}
 	previousTimes := state.changeTimes
-	state.changeTimes = map[uint64]time.Time{}
+	state.changeTimes, state.settledCount = map[uint64]time.Time{}, len(openGenerations)
 	orphans := slices.Clone(openGenerations)
 	for _, candidate := range recordings {
 		if !candidate.IsOpen(openGenerations) {
 			continue
 		}
 		orphans = slices.DeleteFunc(orphans, func(generation media.Generation) bool { return slices.Contains(candidate.Generations, generation) })
+		if candidate.IsEnded {
+			state.settledCount = 0
+		}
 		version := candidate.ComputeVersion()
 		changeTime, isUnchanged := previousTimes[version]
 		if !isUnchanged || f.queue.hasGeneration(show, candidate.Generations) {
@@ -129,6 +134,9 @@ func (f *finisher) finishShow(ctx context.Context, now time.Time, show string, s
 				return err
 			}
 		}
+	}
+	if len(orphans) > 0 && slices.Max(orphans) == slices.Max(openGenerations) { // Its first page is being written.
+		state.settledCount = 0
 	}
 	for _, generation := range orphans {
 		if min(now.Sub(state.firstSeenTime), now.Sub(state.lastLiveTime)) >= orphanTimeout {

@@ -13,6 +13,8 @@ type generationRange struct {
 	first, last media.Generation
 	// isOpen includes the generations after last, because a partition can stop the routes and not the frames.
 	isOpen bool
+	// parents has the generations that are guests.
+	parents map[media.Generation]string
 }
 
 func (r *generationRange) addShow(show Show) {
@@ -25,6 +27,19 @@ func (r *generationRange) addShow(show Show) {
 		r.last = show.Generation
 	}
 	r.isOpen = show.HasRecord
+	if show.Parent != "" {
+		if r.parents == nil {
+			r.parents = map[media.Generation]string{}
+		}
+		r.parents[show.Generation] = show.Parent
+	}
+}
+
+// getParent returns "" for a generation whose route has not been listed, which no parent's token may then read.
+func (r *generationRange) getParent(generation media.Generation) string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.parents[generation]
 }
 
 func (r *generationRange) contains(generation media.Generation) bool {

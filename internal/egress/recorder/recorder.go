@@ -47,6 +47,8 @@ type Show struct {
 	// HasRecord is the setting of Generation.
 	Generation media.Generation
 	HasRecord  bool
+	// Parent is set if Generation is a guest of that show.
+	Parent string
 	// IsForeign is true if the servers of another region record it.
 	IsForeign bool
 }

@@ -92,7 +92,8 @@ func (w *worker) runSession(ctx context.Context) {
 }
 
 func (w *worker) storeWindow(complete *window) {
-	entry, data, err := recording.EncodeSegment(complete.generation, complete.number, complete.samples, complete.cues)
+	parent := w.generations.getParent(complete.generation)
+	entry, data, err := recording.EncodeSegment(complete.generation, parent, complete.number, complete.samples, complete.cues)
 	if err == nil {
 		err = w.recorder.queue.addSegment(w.show, entry, data)
 	}

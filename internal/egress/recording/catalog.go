@@ -43,6 +43,8 @@ type Recording struct {
 	Show               string
 	Generations        []media.Generation
 	StartTime, EndTime int64
+	// Parent is the show of which all generations are a guest, or empty.
+	Parent string
 	// IsEnded is true if no later generation can continue it: another recording or an end of the show follows.
 	IsEnded bool
 	pages   []storage.Object
@@ -158,18 +160,21 @@ func (c *Catalog) groupGenerations(ctx context.Context, show string, index showI
 		return nil, err
 	}
 	startTimes, endTimes := map[media.Generation]int64{}, map[media.Generation]int64{}
+	parents := map[media.Generation]string{}
 	for pageIndex, next := range spans {
 		if generation := parseGeneration(outerPages[pageIndex].Key); next.startTime < next.endTime {
 			startTimes[generation] = min(cmp.Or(startTimes[generation], next.startTime), next.startTime)
 			endTimes[generation] = max(endTimes[generation], next.endTime)
+			parents[generation] = cmp.Or(parents[generation], next.parent)
 		}
 	}
 	var current *Recording
 	var previousStartTime int64
 	for _, generation := range slices.Sorted(maps.Keys(startTimes)) {
 		startTime := startTimes[generation]
-		if current == nil || startTime-current.EndTime > MaxAbsence.Microseconds() || index.hasEnd(previousStartTime, startTime) {
-			current = &Recording{Show: show, StartTime: startTime, IsEnded: true, deletions: index.deletions}
+		if current == nil || startTime-current.EndTime > MaxAbsence.Microseconds() || index.hasEnd(previousStartTime, startTime) ||
+			parents[generation] != current.Parent {
+			current = &Recording{Show: show, StartTime: startTime, Parent: parents[generation], IsEnded: true, deletions: index.deletions}
 			recordings = append(recordings, current)
 		}
 		current.Generations = append(current.Generations, generation)

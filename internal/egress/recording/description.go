@@ -19,6 +19,7 @@ type Summary struct {
 	State     string    `json:"state"`
 	StartTime time.Time `json:"start_time"`
 	EndTime   time.Time `json:"end_time"`
+	Parent    string    `json:"parent,omitempty"`
 }
 
 // Description is a recording in the API.
@@ -28,6 +29,7 @@ type Description struct {
 	Renditions      []RenditionDescription `json:"renditions"`
 	Cues            []CueDescription       `json:"cues"`
 	Gaps            []GapDescription       `json:"gaps"`
+	Guests          []GuestDescription     `json:"guests,omitempty"`
 }
 
 // RenditionDescription describes a video track.
@@ -58,7 +60,7 @@ type GapDescription struct {
 
 // Summarize needs no timeline.
 func (r *Recording) Summarize(isOpen bool) Summary {
-	summary := Summary{r.GetID(), StateReady, sample.ConvertToTime(r.StartTime), sample.ConvertToTime(r.EndTime)}
+	summary := Summary{r.GetID(), StateReady, sample.ConvertToTime(r.StartTime), sample.ConvertToTime(r.EndTime), r.Parent}
 	if isOpen {
 		summary.State = StateRecording
 	}
@@ -67,7 +69,7 @@ func (r *Recording) Summarize(isOpen bool) Summary {
 
 // Describe adds the timeline's content to summary.
 func (t *Timeline) Describe(summary Summary) Description {
-	result := Description{summary, ConvertToSeconds(t.Duration), []RenditionDescription{}, []CueDescription{}, []GapDescription{}}
+	result := Description{summary, ConvertToSeconds(t.Duration), []RenditionDescription{}, []CueDescription{}, []GapDescription{}, nil}
 	for _, variant := range t.Variants {
 		if video, err := variant.Format.Parse(); err == nil {
 			result.Renditions = append(result.Renditions, RenditionDescription{int(variant.Track), video.Width, video.Height, variant.Bitrate / 1000})

@@ -18,6 +18,8 @@ type Entry struct {
 	Runs    []packedRun     `cbor:"runs"`
 	Formats []sample.Format `cbor:"formats"`
 	Cues    []sample.Cue    `cbor:"cues,omitempty"`
+	// Parent is the show of which the generation is a guest.
+	Parent string `cbor:"parent,omitempty"`
 }
 
 // PageID selects the index pages, one for each writer, that have the entries of some windows.

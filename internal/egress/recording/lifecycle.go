@@ -120,6 +120,9 @@ func (c *Catalog) SweepShow(ctx context.Context, show string, now time.Time, ret
 	if err != nil {
 		return err
 	}
+	if err := c.sweepGuestKeys(ctx, show); err != nil {
+		return err
+	}
 	var obsoleteKeys []string
 	for _, key := range index.deletionKeys {
 		switch generation, untilTime := parseGeneration(key), parseNumber(key); {

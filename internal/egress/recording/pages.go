@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -12,7 +13,10 @@ import (
 
 // span is the interval of a page's frames. Each request needs those of all recordings of its show, whose pages would
 // not fit in the cache.
-type span struct{ startTime, endTime int64 }
+type span struct {
+	startTime, endTime int64
+	parent             string
+}
 
 type spanKey struct {
 	page         storage.Object
@@ -27,7 +31,7 @@ func (c *Catalog) loadSpan(ctx context.Context, page storage.Object, deleted del
 		for _, entry := range entries {
 			for _, packed := range entry.Runs {
 				described := entry.unpackRun(packed)
-				result = span{min(result.startTime, described.startTime), max(result.endTime, described.lastTime+lastFrameDuration)}
+				result = span{min(result.startTime, described.startTime), max(result.endTime, described.lastTime+lastFrameDuration), cmp.Or(result.parent, entry.Parent)}
 			}
 		}
 		return result, err

@@ -283,7 +283,7 @@ func TestRepeatedRequestReadsNoPageOfEarlierRecordings(t *testing.T) {
 	for day := range recordingCount {
 		dayTime := startTime.AddDate(0, 0, day)
 		generation, window := media.Generation(dayTime.UnixMilli()), dayTime.UnixMicro()/recording.WindowDuration
-		entry, _, err := recording.EncodeSegment(generation, window, []sample.Sample{{Time: dayTime.UnixMicro(), Data: []byte{0}}}, nil)
+		entry, _, err := recording.EncodeSegment(generation, "", window, []sample.Sample{{Time: dayTime.UnixMicro(), Data: []byte{0}}}, nil)
 		requireNoError(t, err)
 		entry.Runs = slices.Repeat(entry.Runs, runsPerPage)
 		page, err := catalog.OpenPage(t.Context(), "show", recording.FindPage(generation, window))

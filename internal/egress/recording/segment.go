@@ -28,8 +28,8 @@ const (
 
 // EncodeSegment returns a fragmented MP4 file with samples, which are in order within each track and all in window.
 // It has one fragment for each run, and its times are exact because its time scale is that of capture times.
-func EncodeSegment(generation media.Generation, window int64, samples []sample.Sample, cues []sample.Cue) (Entry, []byte, error) {
-	entry := Entry{Generation: generation, Window: window, Cues: cues}
+func EncodeSegment(generation media.Generation, parent string, window int64, samples []sample.Sample, cues []sample.Cue) (Entry, []byte, error) {
+	entry := Entry{Generation: generation, Window: window, Cues: cues, Parent: parent}
 	slices.SortStableFunc(samples, func(a, b sample.Sample) int { return cmp.Compare(a.Track, b.Track) })
 	var header fmp4.Init
 	var parts fmp4.Parts

@@ -35,6 +35,12 @@ func (w *PageWriter) PutSegment(ctx context.Context, entry Entry, segment []byte
 
 // AddEntries rewrites the page. After an error it can be repeated.
 func (w *PageWriter) AddEntries(ctx context.Context, added []Entry) error {
+	isOfGuest := func(entry Entry) bool { return entry.Parent != "" }
+	if index := slices.IndexFunc(added, isOfGuest); index >= 0 && !slices.ContainsFunc(w.entries, isOfGuest) {
+		if err := w.catalog.storage.Put(ctx, getGuestKey(added[index].Parent, w.show, w.ID.Generation), nil); err != nil {
+			return err
+		}
+	}
 	entries := slices.Concat(w.entries, added)
 	data, err := cbor.Marshal(entries)
 	if err == nil {

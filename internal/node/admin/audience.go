@@ -19,12 +19,14 @@ type showAudience struct {
 	// Settings is nil if the registry has not answered.
 	Settings *shows.Settings                 `json:"settings,omitempty"`
 	Regions  map[string]audience.RegionCount `json:"regions"`
+	Guests   []shows.Guest                   `json:"guests,omitempty"`
 }
 
 type globalShow struct {
-	Show        string `json:"show"`
-	State       string `json:"state"`
-	ViewerCount int    `json:"viewer_count"`
+	Show        string        `json:"show"`
+	State       string        `json:"state"`
+	ViewerCount int           `json:"viewer_count"`
+	Guests      []shows.Guest `json:"guests,omitempty"`
 }
 
 type globalShowList struct {
@@ -49,7 +51,7 @@ func (r *Region) getAudience(request *http.Request) (any, error) {
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), registryTimeout)
 	defer cancel()
-	var total showAudience
+	total := showAudience{Guests: r.ListGuests(show)}
 	var count sync.WaitGroup
 	count.Go(func() { total.Regions = r.Audience.CountViewers(ctx, show) })
 	info, err := r.Registry.FetchShow(ctx, show)
@@ -81,13 +83,13 @@ func (r *Region) listGlobalShows(ctx context.Context, page showPage) globalShowL
 	list := globalShowList{Shows: make([]globalShow, 0, len(infos)), IsComplete: len(missing) == 0}
 	list.Unreachable = append([]audience.Failure{}, missing...)
 	for _, info := range infos {
-		list.Shows = append(list.Shows, globalShow{info.Show, formatState(info, nil), counts[info.Show]})
+		list.Shows = append(list.Shows, globalShow{info.Show, formatState(info, nil), counts[info.Show], r.ListGuests(info.Show)})
 		delete(counts, info.Show)
 	}
 	otherState := formatState(state.ShowInfo{State: control.ShowStateNotStarted}, err)
 	for show := range counts {
-		if show > page.after && (len(infos) < page.limit || show < infos[len(infos)-1].Show) {
-			list.Shows = append(list.Shows, globalShow{show, otherState, counts[show]})
+		if show > page.after && !r.isGuest(show) && (len(infos) < page.limit || show < infos[len(infos)-1].Show) {
+			list.Shows = append(list.Shows, globalShow{show, otherState, counts[show], r.ListGuests(show)})
 		}
 	}
 	slices.SortFunc(list.Shows, func(a, b globalShow) int { return strings.Compare(a.Show, b.Show) })

@@ -20,6 +20,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/rpc/rpctest"
 	"github.com/liverelay/liverelay/internal/egress"
 	"github.com/liverelay/liverelay/internal/relay/sessionlog"
+	"github.com/liverelay/liverelay/internal/shows"
 	"github.com/liverelay/liverelay/internal/shows/audience"
 	"github.com/liverelay/liverelay/internal/shows/registry"
 	"github.com/liverelay/liverelay/internal/shows/registry/registrytest"
@@ -133,7 +134,7 @@ func (d *deployment) startAdminAPI(ctx context.Context, n *testNode) {
 	n.region = &Region{
 		Name: name, PeerRegions: map[string][]string{other: {other + "-relay-1", other + "-relay-2"}},
 		StoreAddresses: []string{name + "-store-1"}, RPCClient: n.rpcNode.Client, Registry: n.registry,
-		Routes: route.NewTable(n.member), GetTime: time.Now,
+		Routes: route.NewTable(n.member), GetTime: time.Now, ListGuests: func(string) []shows.Guest { return nil },
 		Egress: egress.Client{GetMembers: func() []membership.Member { return nil }},
 		Revoke: func(_ context.Context, entry revocation.Entry) error {
 			d.update(func() { d.ends = append(d.ends, entry) })

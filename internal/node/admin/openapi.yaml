@@ -114,6 +114,19 @@ paths:
       responses:
         "204": {$ref: "#/components/responses/Stored"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/shows/{show}/guests/{guest}:
+    delete:
+      operationId: removeGuest
+      summary: Remove a guest in all regions.
+      description: >-
+        Revokes every token for the guest's name that was issued up to the current second, also if it has not connected.
+        A name whose latest publisher had another parent or none gives 404.
+      parameters:
+        - $ref: "#/components/parameters/Show"
+        - {name: guest, in: path, required: true, schema: {type: string}}
+      responses:
+        "204": {$ref: "#/components/responses/Stored"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/shows/{show}/thumbnail.jpg:
     get:
       operationId: getThumbnail
@@ -151,6 +164,7 @@ paths:
                         state: {type: string, enum: [recording, ready]}
                         start_time: {type: string, format: date-time}
                         end_time: {type: string, format: date-time}
+                        parent: {type: string, description: The show of which this one was a guest.}
         default: {$ref: "#/components/responses/Error"}
   /v1/shows/{show}/recordings/{id}:
     delete:
@@ -278,6 +292,16 @@ components:
         unreachable: {$ref: "#/components/schemas/Unreachable"}
         settings: {$ref: "#/components/schemas/Settings"}
         regions: {type: object, additionalProperties: {$ref: "#/components/schemas/RegionAudience"}}
+        guests: {$ref: "#/components/schemas/Guests"}
+    Guests:
+      type: array
+      description: The guests that are on, oldest first. Absent if there is none.
+      items: {$ref: "#/components/schemas/Guest"}
+    Guest:
+      type: object
+      properties:
+        show: {type: string}
+        subject: {type: string}
     State: {type: string, enum: [not_started, live, host_reconnecting, ended, unknown]}
     Settings:
       type: object
@@ -301,6 +325,7 @@ components:
         show: {type: string}
         state: {$ref: "#/components/schemas/State"}
         viewer_count: {type: integer}
+        guests: {$ref: "#/components/schemas/Guests"}
     RegionAudience:
       type: object
       properties:
@@ -414,6 +439,8 @@ components:
         viewer_count: {type: integer}
         feed_count: {type: integer}
         bitrate: {type: integer, description: Bits per second over all tracks.}
+        parent: {type: string, description: "Set for a guest, which no list has as a show."}
+        guests: {$ref: "#/components/schemas/Guests"}
     ShowDetail:
       allOf:
         - $ref: "#/components/schemas/Show"

@@ -69,7 +69,7 @@ func (r *Region) fetchOverview(ctx context.Context, show string) (result overvie
 		filter.Shows = append(names[:maxOverviewShowCount], show)
 	}
 	feeds, _ := r.fetchFeeds(ctx, filter)
-	result.Down, result.Shows, result.Feeds = roster.Down, summarizeShows(feeds), append([]feed{}, feeds[show]...)
+	result.Down, result.Shows, result.Feeds = roster.Down, r.summarizeShows(feeds), append([]feed{}, feeds[show]...)
 	result.LiveShowCount = liveCount
 	query.Wait()
 	return result

@@ -15,6 +15,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/route"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
 	"github.com/liverelay/liverelay/internal/egress"
+	"github.com/liverelay/liverelay/internal/shows"
 	"github.com/liverelay/liverelay/internal/shows/audience"
 	"github.com/liverelay/liverelay/internal/shows/succession"
 )
@@ -34,7 +35,9 @@ type Region struct {
 	Registry       Registry
 	Audience       *audience.Collector
 	Routes         *route.Table
-	Egress         egress.Client
+	// ListGuests returns the guests of a show that are on.
+	ListGuests func(show string) []shows.Guest
+	Egress     egress.Client
 	// Revoke and FindShowEnd are those of revocation.List.
 	Revoke      func(context.Context, revocation.Entry) error
 	FindShowEnd func(show string) (succession.End, bool)
@@ -63,6 +66,7 @@ func (r *Region) listEndpoints() map[string]func(*http.Request) (any, error) {
 		"DELETE /v1/sessions/{id}":           r.revokeSession,
 		"POST /v1/revocations":               r.createRevocation,
 
+		"DELETE /v1/shows/{show}/guests/{guest}":  r.removeGuest,
 		"GET /v1/shows/{show}/thumbnail.jpg":      r.callEgress(getThumbnail),
 		"GET /v1/shows/{show}/recordings":         r.callEgress(listRecordings),
 		"DELETE /v1/shows/{show}/recordings/{id}": r.callEgress(deleteRecording),

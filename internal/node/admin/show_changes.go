@@ -91,20 +91,24 @@ func (r *Region) endShow(request *http.Request) (any, error) {
 	}
 	ctx := context.WithoutCancel(request.Context()) // The caller's timeout may be shorter than the wait.
 	time.Sleep(r.computeCueWait(ctx, show))
+	return nil, r.storeEnd(ctx, show, reason)
+}
+
+func (r *Region) storeEnd(ctx context.Context, show, reason string) error {
 	now, err := r.readRegionTime(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	entry := revocation.NewEndEntry(show, reason, now)
 	if err := r.storeRevocation(ctx, entry); err != nil {
-		return nil, err
+		return err
 	}
 	if r.Registry.MeasureSilence(time.Now()) < cuePlayoutTime {
 		ctx, cancel := context.WithTimeout(ctx, registryTimeout)
 		defer cancel()
 		_ = r.Registry.EndShow(ctx, show, entry.GetEnd()) // It only makes the next query show the end.
 	}
-	return nil, nil
+	return nil
 }
 
 // computeCueWait returns how long the viewers of show need to fire its latest cue. Without the registry, that cue is

@@ -11,19 +11,22 @@ import (
 
 	"github.com/liverelay/liverelay/internal/cluster/cascade"
 	"github.com/liverelay/liverelay/internal/cluster/rpc"
+	"github.com/liverelay/liverelay/internal/shows"
 	"github.com/liverelay/liverelay/internal/shows/registry"
 )
 
 const defaultShowLimit = 1000
 
 type showSummary struct {
-	Show         string `json:"show"`
-	Live         bool   `json:"live"`
-	Origin       string `json:"origin,omitempty"`
-	OriginRegion string `json:"origin_region,omitempty"`
-	ViewerCount  int    `json:"viewer_count"`
-	FeedCount    int    `json:"feed_count"`
-	Bitrate      int    `json:"bitrate"`
+	Show         string        `json:"show"`
+	Live         bool          `json:"live"`
+	Origin       string        `json:"origin,omitempty"`
+	OriginRegion string        `json:"origin_region,omitempty"`
+	ViewerCount  int           `json:"viewer_count"`
+	FeedCount    int           `json:"feed_count"`
+	Bitrate      int           `json:"bitrate"`
+	Parent       string        `json:"parent,omitempty"`
+	Guests       []shows.Guest `json:"guests,omitempty"`
 }
 
 type showList struct {
@@ -67,8 +70,9 @@ func (r *Region) fetchFeeds(ctx context.Context, filter feedFilter) (map[string]
 	})
 }
 
-func summarizeFeeds(feeds []feed) showSummary {
-	summary := showSummary{Show: feeds[0].Show, FeedCount: len(feeds)}
+func (r *Region) summarizeFeeds(feeds []feed) showSummary {
+	show := feeds[0].Show
+	summary := showSummary{Show: show, FeedCount: len(feeds), Parent: r.Routes.Find(show).Parent, Guests: r.ListGuests(show)}
 	for _, feed := range feeds {
 		summary.ViewerCount += feed.ViewerCount
 		if feed.Live {
@@ -81,10 +85,13 @@ func summarizeFeeds(feeds []feed) showSummary {
 	return summary
 }
 
-func summarizeShows(feeds map[string][]feed) []showSummary {
+// summarizeShows omits the guests.
+func (r *Region) summarizeShows(feeds map[string][]feed) []showSummary {
 	summaries := []showSummary{}
 	for _, show := range slices.Sorted(maps.Keys(feeds)) {
-		summaries = append(summaries, summarizeFeeds(feeds[show]))
+		if !r.isGuest(show) {
+			summaries = append(summaries, r.summarizeFeeds(feeds[show]))
+		}
 	}
 	return summaries
 }
@@ -117,8 +124,9 @@ func (r *Region) listShows(request *http.Request) (any, error) {
 // listRegionCounts returns the shows that have viewers or their origin in the region, and how many of them are live.
 func (r *Region) listRegionCounts(ctx context.Context) (counts map[string]int, liveCount int) {
 	counts, _ = r.Audience.ListCounts(ctx, false)
+	maps.DeleteFunc(counts, func(show string, _ int) bool { return r.isGuest(show) })
 	for _, entry := range r.Routes.ListLive(time.Now()) {
-		if count := counts[entry.Show]; count > 0 || entry.Origin.Region == r.Name {
+		if count := counts[entry.Show]; count > 0 || entry.Origin.Region == r.Name && entry.Parent == "" {
 			counts[entry.Show] = count
 			liveCount++
 		}
@@ -135,7 +143,7 @@ func (r *Region) listRegionShows(ctx context.Context, page showPage) showList {
 		filter.Last = slices.Sorted(maps.Keys(counts))[page.limit-1]
 	}
 	feeds, partial := r.fetchFeeds(ctx, filter)
-	list := showList{summarizeShows(feeds), filter.Last, partial}
+	list := showList{r.summarizeShows(feeds), filter.Last, partial}
 	if len(list.Shows) > page.limit {
 		list.Shows, list.Next = list.Shows[:page.limit], list.Shows[page.limit-1].Show
 	}
@@ -161,5 +169,5 @@ func (r *Region) getShow(request *http.Request) (any, error) {
 	if feeds[show] == nil {
 		return nil, partial.newNotFoundError("show", show)
 	}
-	return showDetail{summarizeFeeds(feeds[show]), feeds[show], partial}, nil
+	return showDetail{r.summarizeFeeds(feeds[show]), feeds[show], partial}, nil
 }

@@ -69,6 +69,8 @@ func (c *Controller) FindRefusalReason(request Request) availability.Reason {
 		return availability.ReasonUnfinishedJoins
 	case request.Role == RoleChildRelay:
 		return availability.ReasonNone
+	case c.lacksSlotForGuest(request):
+		return availability.ReasonSlots
 	}
 	value, plan := c.findAvailability(request.Role, request.Show), c.Overload.Plan()
 	switch {

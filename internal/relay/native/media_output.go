@@ -36,14 +36,15 @@ func (c *connection) startSender(now time.Time, rtt time.Duration, continuation 
 	c.media.srtp.sender.Output = c.handler.shard.Conn()
 	c.media.srtp.sender.Budget = &c.path.budget
 	c.media.sender = sender.NewSender(now, sender.Config{
-		Stream:        stream,
-		GetRegionTime: c.handler.server.group.Cascade.GetRegionTime,
-		SSRC:          uint32(c.path.connectionID),
-		HasPass:       c.session.state == sessionEarly,
-		KeyframesOnly: c.session.state == sessionPrepared,
-		RTT:           rtt,
-		MaxBitrate:    c.handshake.maxBitrate,
-		Continuation:  continuation,
+		Stream:         stream,
+		GetRegionTime:  c.handler.server.group.Cascade.GetRegionTime,
+		SSRC:           uint32(c.path.connectionID),
+		IsConversation: c.session.Identity.Link.IsConversation(),
+		HasPass:        c.session.state == sessionEarly,
+		KeyframesOnly:  c.session.state == sessionPrepared,
+		RTT:            rtt,
+		MaxBitrate:     c.handshake.maxBitrate,
+		Continuation:   continuation,
 	})
 	c.path.requestCredit(now, stream)
 }

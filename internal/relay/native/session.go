@@ -55,14 +55,14 @@ type session struct {
 func (s *session) isOpen() bool { return s.state == sessionPlaying || s.state == sessionSuperseded }
 
 // verifyToken saves the verification of the signature if joinPass vouches for token. joinPass may be nil.
-func (s *session) verifyToken(token string, joinPass *pass.Pass, findParent func() string) (auth.Identity, error) {
+func (s *session) verifyToken(token string, joinPass *pass.Pass, isGuestOf func(parent string) bool) (auth.Identity, error) {
 	wallTime := s.server.group.GetWallTime()
 	if joinPass != nil {
 		if identity, isMatch := joinPass.MatchToken(token, wallTime); isMatch {
 			return joinPass.MakeSessionIdentity(identity), nil
 		}
 	}
-	verified, err := s.server.options.Tokens.VerifyPlayback(token, s.Show, wallTime, findParent)
+	verified, err := s.server.options.Tokens.VerifyPlayback(token, s.Show, wallTime, isGuestOf)
 	return verified.MakeSessionIdentity(), err
 }
 
@@ -71,10 +71,10 @@ func (s *session) verifyToken(token string, joinPass *pass.Pass, findParent func
 func (s *session) admitToken(hello *control.Hello, joinPass *pass.Pass, joinAge time.Duration) (auth.Identity, control.Status) {
 	group := s.server.group
 	lacksLiveRoute := false
-	identity, err := s.verifyToken(hello.Token, joinPass, func() string {
+	identity, err := s.verifyToken(hello.Token, joinPass, func(parent string) bool {
 		entry := group.Cascade.Routes().Find(s.Show)
 		lacksLiveRoute = !entry.IsLive(time.Now())
-		return entry.Parent
+		return entry.Parent == parent
 	})
 	switch {
 	case errors.Is(err, auth.ErrKeyPending), lacksLiveRoute && joinAge < route.MaxArrivalDelay:

@@ -12,7 +12,7 @@ import (
 type urgency uint8
 
 const (
-	// urgencyUpstream is for hosts and child relays, on which many viewers depend.
+	// urgencyUpstream is for hosts and child relays, on which many viewers depend, and for a host who listens to a guest.
 	urgencyUpstream urgency = iota
 	// urgencyCatchingUp is for a viewer in its first startDuration, whose playout buffer is low or empty, and for
 	// one whose pacer is waiting, because a slow link cannot make up for a late poll.
@@ -98,7 +98,7 @@ func (s *Session) isStarting(now time.Time) bool { return now.Sub(s.firstPollTim
 // findUrgency returns the urgency of the session's next poll, which is due at deadline.
 func (s *Session) findUrgency(now, deadline time.Time) urgency {
 	switch {
-	case s.Kind.Role() != admission.RoleViewer:
+	case s.Kind.Role() != admission.RoleViewer || s.isConversation:
 		return urgencyUpstream
 	case s.isStarting(now) || !deadline.IsZero() && deadline.Sub(now) < maxPacerWait && !now.Before(s.HoldEndTime):
 		return urgencyCatchingUp

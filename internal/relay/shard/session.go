@@ -104,6 +104,8 @@ type Session struct {
 	holdsSlot bool
 	// playsGuest means that the session may read its feed only between BeginRead and EndRead.
 	playsGuest bool
+	// isConversation is that of Identity.Link, in the cache line that each poll reads.
+	isConversation bool
 
 	workingSets workingSets
 
@@ -206,7 +208,7 @@ func (s *Session) reportJoin() {
 // AttachFeed makes the session take over feed in place of any earlier one, and be polled at its new frames.
 func (s *Session) AttachFeed(feed *cascade.Feed) {
 	s.releaseFeed()
-	s.playsGuest = s.Identity.Link.RequiresGuest(s.Show)
+	s.playsGuest, s.isConversation = s.Identity.Link.RequiresGuest(s.Show), s.Identity.Link.IsConversation()
 	if s.feed = feed; s.Identity.IsHidden {
 		feed.SetViewerHidden(true)
 	}

@@ -23,7 +23,7 @@ func (s *session) MeasureLoad(now time.Time) (congestion.ViewerLoad, bool) {
 func (s *session) LimitService(_ time.Time, limits congestion.ServiceLimits, _ chunk.OverloadHint) {
 	if s.sender != nil {
 		s.sender.SetServiceLimits(limits)
-		s.holdsFrames = limits.UsesLargeBatches
+		s.holdsFrames = limits.UsesLargeBatches && !s.Identity.Link.IsConversation()
 	}
 }
 

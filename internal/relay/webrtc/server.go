@@ -82,13 +82,16 @@ func (s *Server) Fingerprint() peer.Fingerprint { return s.fingerprint }
 
 // admitSession runs before any public-key work.
 func (s *Server) admitSession(kind shard.Kind, need admission.Need, show string, identity *auth.Identity) control.Status {
-	role := kind.Role()
+	role, isQueueFull := kind.Role(), s.isQueueFull()
+	if identity.Link.IsSet() && !identity.Link.IsConversation() { // The rest of the queue is for ordinary joins.
+		isQueueFull = 2*s.pool.GetQueueLength() >= maxQueuedStepsPerWorker*s.options.WorkerCount
+	}
 	return s.group.Admission.Admit(admission.Request{
 		Role:        role,
 		Need:        need,
 		Show:        show,
 		Identity:    identity,
-		IsQueueFull: s.isQueueFull() && role == admission.RoleViewer, // A join storm must not keep a host out.
+		IsQueueFull: isQueueFull && role == admission.RoleViewer, // A join storm must not keep a host out.
 	})
 }
 

@@ -133,6 +133,7 @@ func (s *session) startSending(now time.Time, parameters rtpmedia.Parameters) *r
 	s.sender.SetReportStartTime(s.server.group.Cascade.GetRegionTime())
 	s.sender.SetRenditionLimits(s.limits)
 	s.sender.SetBaselineOnly(s.isBaselineOnly)
+	s.sender.SetConversation(s.Identity.Link.IsConversation())
 	return s.sender
 }
 

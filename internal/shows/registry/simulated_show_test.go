@@ -2,6 +2,7 @@ package registry_test
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -77,13 +78,15 @@ type simulatedShow struct {
 	// hasFixedSource means that the first encoder is the only regular publisher, and never stalls.
 	hasFixedSource  bool
 	operatorEndTime int64
+	// random replaces that of the simulation, unless it is nil.
+	random *rand.Rand
 }
 
 func (s *simulation) stepEncoder(show *simulatedShow, e *encoder) {
 	if e.connection != nil && (e.connection.Status == succession.StatusClosed || e.connection.isClosing) {
 		e.connection, e.nextConnectTime = nil, s.now.Add(time.Second)
 	}
-	f := show.feeds[s.random.IntN(faultyRelayCount)]
+	f := show.feeds[cmp.Or(show.random, s.random).IntN(faultyRelayCount)]
 	if e.relayIndex >= 0 {
 		f = show.feeds[e.relayIndex]
 	}

@@ -71,8 +71,10 @@ type simulation struct {
 	// auctionOrigin is alone in its region, and is cut off at times.
 	auctionOrigin *testNode
 	shows         []*simulatedShow
-	cues, ends    history
-	isLinkCut     func(from, to string) bool
+	// guestShow is used as a guest of two parents, and as a show of its own.
+	guestShow  *simulatedShow
+	cues, ends history
+	isLinkCut  func(from, to string) bool
 	// repairs maps a node's name to the end of its fault.
 	repairs map[string]repair
 	trace   []string
@@ -99,6 +101,7 @@ func TestSimulation(t *testing.T) {
 				t.Skip("another seed has failed")
 			}
 			s := &simulation{random: rand.New(rand.NewPCG(uint64(seed), 0)), repairs: map[string]repair{}}
+			s.guestShow = &simulatedShow{name: "guest", random: rand.New(rand.NewPCG(uint64(seed), 1))}
 			addresses := slices.Concat(voterAddresses, []string{"a-voter2:1", "b-voter2:1"}[:seed%2*2])
 			runVoters(t, addresses, s.run)
 			if s.failure == nil {
@@ -185,8 +188,10 @@ func (s *simulation) run(d *deployment) {
 		if faultRandom.IntN(30) == 0 {
 			s.injectFault(rand.New(rand.NewPCG(faultRandom.Uint64(), 0)))
 		}
+		s.changeGuestShow()
 	})
 	s.cutLinks(nil)
+	clear(s.guestShow.mediaSides[:])
 	for _, show := range s.shows[:2] {
 		clear(show.mediaSides[:])
 		if s.random.IntN(4) == 0 {
@@ -216,6 +221,7 @@ func (s *simulation) runSteps(duration time.Duration, injectFault func()) {
 		for _, show := range s.shows {
 			s.stepShow(show)
 		}
+		s.stepShow(s.guestShow)
 		injectFault()
 	}
 }
@@ -374,6 +380,7 @@ func (s *simulation) checkOutcome() {
 	if latest := latestEvents[abandonedShow]; latest.Reason != state.ReasonHostAbsent {
 		s.fail("the latest event of a dead relay's show is %+v", latest)
 	}
+	s.checkGuestEvents(eventsByID)
 	if count := s.getGateway(0).GetPendingEventCount(); count != 0 {
 		s.fail("%d events are undelivered", count)
 	}

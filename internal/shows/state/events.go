@@ -52,6 +52,9 @@ type Event struct {
 	Subject string `cbor:"9,keyasint,omitzero"`
 	// Data is a JSON object with the further fields of a posted event.
 	Data json.RawMessage `cbor:"10,keyasint,omitzero"`
+	// Guest is set in the events of a guest of Show, which GuestSequence orders.
+	Guest         string `cbor:"11,keyasint,omitzero"`
+	GuestSequence uint64 `cbor:"12,keyasint,omitzero"`
 }
 
 // FormatEventType returns the Event.Type of a change to state.

@@ -73,10 +73,12 @@ func (s *State) applyReport(sh *show, session SessionID, report succession.Repor
 		sh.Live = report.Publisher
 		s.setState(sh, control.ShowStateEnded, ReasonOperator)
 	case isNew && !isEnded && sh.Source == 0 && sh.State != control.ShowStateLive &&
-		report.Status >= succession.StatusSilent && report.StatusTime > sh.ExitTime:
+		report.Status >= succession.StatusSilent && report.StatusTime > sh.ExitTime && report.ExitReason != succession.ExitLimit:
+		s.endBeforeGuest(sh, report.Publisher)
 		sh.Live, sh.Region = report.Publisher, s.Sessions[session].Node.Region
 		s.setState(sh, control.ShowStateLive, "")
 	}
+	sh.recordGuestExit(&report)
 	isReported := func(c *connection) bool { return c.Connection == report.Connection && c.Session == session }
 	index := slices.IndexFunc(sh.Connections, func(c connection) bool { return isReported(&c) })
 	if index < 0 && report.Status == succession.StatusClosed {

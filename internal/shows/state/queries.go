@@ -42,10 +42,11 @@ func (s *State) describeShow(name string, sh *show) ShowInfo {
 	return info
 }
 
-// ListShows returns up to limit shows whose names follow after, in order. It omits those with neither a state nor settings.
+// ListShows returns up to limit shows whose names follow after, in order. It omits guests, and those with neither a
+// state nor settings.
 func (s *State) ListShows(after string, limit int) (infos []ShowInfo) {
 	s.shows.Ascend(after, func(name string, sh *show) bool {
-		if name != after && len(infos) < limit && (sh.State != control.ShowStateNotStarted || sh.Patch.getTime() != 0) {
+		if name != after && len(infos) < limit && sh.Live.Parent == "" && (sh.State != control.ShowStateNotStarted || sh.Patch.getTime() != 0) {
 			infos = append(infos, s.describeShow(name, sh))
 		}
 		return len(infos) < limit

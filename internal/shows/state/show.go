@@ -42,6 +42,8 @@ type show struct {
 	Cues  []cue.Cue `cbor:"16,keyasint,omitempty"`
 	// Deadline is the show's entry in State.deadlines, or 0.
 	Deadline int64 `cbor:"17,keyasint,omitzero"`
+	// ExitReason is that of the guest.left which the next decision may cause. It is empty between commands.
+	ExitReason string `cbor:"-"`
 
 	epoch uint64
 }
@@ -55,18 +57,23 @@ func (s *State) decide(sh *show) {
 			sh.Revision = max(sh.Revision, source.MinRevision)
 		}
 	}
-	if sh.State == control.ShowStateLive &&
-		(source == nil || source.Status >= succession.StatusSilent || source.Publisher.ID != sh.Live.ID) {
+	isReplaced := source != nil && (source.Publisher.ID != sh.Live.ID || source.Publisher.Parent != sh.Live.Parent)
+	if isReplaced {
+		sh.ExitReason = cmp.Or(sh.ExitReason, ReasonReplaced)
+	}
+	if sh.State == control.ShowStateLive && (source == nil || source.Status >= succession.StatusSilent || isReplaced) {
 		s.setState(sh, control.ShowStateHostReconnecting, "")
 	}
+	sh.ExitReason = ""
 	if source == nil || source.Status != succession.StatusSending {
 		return
 	}
+	s.endBeforeGuest(sh, source.Publisher)
 	sh.Live, sh.Region = source.Publisher, s.Sessions[source.Session].Node.Region
 	if sh.State != control.ShowStateLive {
 		s.setState(sh, control.ShowStateLive, "")
 	}
-	if sh.HasVideoStopped != source.HasVideoStopped {
+	if sh.HasVideoStopped != source.HasVideoStopped && sh.Live.Parent == "" {
 		sh.HasVideoStopped, sh.VideoSequence = source.HasVideoStopped, s.pickSequence(sh.VideoSequence)
 		event := Event{Type: TypeVideoResumed, VideoSequence: sh.VideoSequence, Subject: sh.Live.Subject}
 		if sh.HasVideoStopped {
@@ -82,6 +89,7 @@ func (s *State) pickSequence(previous uint64) uint64 {
 }
 
 func (s *State) setState(sh *show, state control.ShowState, reason string) {
+	previous := sh.State
 	sh.State, sh.Reason, sh.Sequence = state, reason, s.pickSequence(sh.Sequence)
 	event := Event{Type: FormatEventType(state), Sequence: sh.Sequence, Reason: reason, Subject: sh.Live.Subject}
 	if state == control.ShowStateEnded {
@@ -90,7 +98,11 @@ func (s *State) setState(sh *show, state control.ShowState, reason string) {
 	if reason == ReasonOperator {
 		event.Message, event.Time = sh.End.Message, sh.End.Time/millisecond
 	}
-	s.addShowEvent(sh, event)
+	if sh.Live.Parent != "" {
+		s.addGuestEvent(sh, previous, event)
+	} else {
+		s.addShowEvent(sh, event)
+	}
 }
 
 // endShow may run long after end.Time, when the next show of the name has begun.
@@ -121,7 +133,7 @@ func (s *State) endShow(sh *show, end succession.End) {
 	switch {
 	case sh.State != control.ShowStateNotStarted && sh.Reason != ReasonOperator && isLiveEnded:
 		s.setState(sh, control.ShowStateEnded, ReasonOperator)
-	case last != nil && !isLiveEnded:
+	case last != nil && !isLiveEnded && last.Parent == "":
 		// The sequence precedes those of the next show, and no other event reaches the last of a millisecond.
 		sequence := min(uint64(end.Time), sh.Sequence)/1000*1000 - 1
 		s.addShowEvent(sh, Event{

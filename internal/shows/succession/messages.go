@@ -64,7 +64,16 @@ type Report struct {
 	MinRevision Revision
 	// End is the show's latest end in the relay's revocations, if that covers or precedes the publisher.
 	End End
+	// ExitReason is set with StatusClosed for a guest.
+	ExitReason string `cbor:",omitempty"`
 }
+
+// The values of Report.ExitReason.
+const (
+	ExitDisconnected = "disconnected"
+	ExitParentEnded  = "parent_ended"
+	ExitLimit        = "limit"
+)
 
 // End is an operator's end of a show.
 type End struct {

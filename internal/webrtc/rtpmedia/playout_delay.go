@@ -43,7 +43,12 @@ type playoutDelay struct {
 	// transitTime is the mean of the values of observeTransit.
 	transitTime  time.Duration
 	isOverloaded bool
+	// isConversation keeps current at 0, which leaves the delay to the player's own jitter buffer.
+	isConversation bool
 }
+
+// SetConversation makes the viewer play as early as it can, whatever the show's presentation delay.
+func (s *Sender) SetConversation(isConversation bool) { s.playoutDelay.isConversation = isConversation }
 
 // observeArrival takes consecutive frames. It ignores a stall that no delay could hide.
 func (d *playoutDelay) observeArrival(previous, frame *media.Frame) {
@@ -61,6 +66,9 @@ func (d *playoutDelay) observeTransit(transitTime time.Duration) {
 
 // addFrame takes the show's presentation delay, which may be 0.
 func (d *playoutDelay) addFrame(now time.Duration, frame *media.Frame, controller *congestionController, presentationDelay time.Duration) {
+	if d.isConversation {
+		return
+	}
 	isFirstFrame := d.keyframeSize == 0
 	if frame.Keyframe {
 		d.keyframeSize = len(frame.Data)

@@ -37,6 +37,9 @@ export interface Show {
     viewer_count: number;
     feed_count: number;
     bitrate: number;
+    guests?: {
+        show: string;
+    }[];
 }
 export interface Feed {
     node: string;

@@ -81,11 +81,14 @@ function renderNodes(region, { nodes, unreachable, down = [] }) {
         ...sorted.map((node) => [node.name, describeState(node), ...(node.role === "relay" ? createLoadCells(node) : [])]),
     ]);
 }
+function formatGuests({ guests }) {
+    return guests ? `, with ${guests.map(({ show }) => show).join(", ")}` : "";
+}
 function renderShows(region, { shows }) {
     const selectedShow = region.show;
     renderTable("shows", "show-filter", ["Name", "Origin", "Viewers", "Feeds", "Mbit/s"], shows.map((show) => [
         createElement("button", { value: show.show, "aria-pressed": String(show.show === selectedShow) }, show.show),
-        show.live ? show.origin : markProblem("no host"),
+        show.live ? show.origin + formatGuests(show) : markProblem("no host"),
         ...[show.viewer_count, show.feed_count, show.bitrate / 1e6].map(formatNumber),
     ]));
 }
