@@ -1,6 +1,6 @@
 # Fewer sends per viewer
 
-Figures are simulated counts; see first-frame.md for the method.
+[Bundles](bundles.md) have replaced the batches of two frames. Figures are simulated counts; see first-frame.md for the method.
 
 ## Problem
 A GSO send costs about 5 µs, a packet 1.5 µs and a report 4 µs. With one send per frame, sends are about a third of a viewer's cost.

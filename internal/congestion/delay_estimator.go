@@ -77,8 +77,9 @@ type delayEstimator struct {
 	shared    sharedQueue
 }
 
-// addDelaySample returns the time since the previous arrival, or 0 if packet overtook it.
-func (d *delayEstimator) addDelaySample(now time.Duration, packet Packet, arrivalTime time.Duration) (gap time.Duration) {
+// addDelaySample returns the time since the previous arrival, or 0 if packet overtook it. ownDelay does not count
+// as queue delay.
+func (d *delayEstimator) addDelaySample(now time.Duration, packet Packet, arrivalTime, ownDelay time.Duration) (gap time.Duration) {
 	delay := arrivalTime - packet.SendTime
 	if d.minDelay.expiry == 0 {
 		d.arrivalTime = arrivalTime
@@ -86,7 +87,8 @@ func (d *delayEstimator) addDelaySample(now time.Duration, packet Packet, arriva
 	gap = max(arrivalTime-d.arrivalTime, 0)
 	d.check.addPacket(int(packet.Size), gap, packet.SendTime == d.sendTime)
 	d.shared.usage.addPacket(int(packet.Size), gap, packet.SendTime == d.sendTime)
-	d.sendTime, d.arrivalTime, d.queueDelay = packet.SendTime, d.arrivalTime+gap, delay-d.minDelay.addSample(now, delay)
+	d.sendTime, d.arrivalTime = packet.SendTime, d.arrivalTime+gap
+	d.queueDelay = max(delay-d.minDelay.addSample(now, delay)-ownDelay, 0)
 	d.shared.addSample(packet.SendTime, d.queueDelay)
 	if d.queueDelay < emptyQueueDelay {
 		d.emptyTime, d.draining = packet.SendTime, false

@@ -228,7 +228,7 @@ func (o *outbox) AppendDatagram(path udpio.Path, size int) []byte {
 	*o = slices.Grow(*o, 1)[:len(*o)+1]
 	datagram := &(*o)[len(*o)-1]
 	if datagram.Data == nil {
-		datagram.Data = make([]byte, udpio.MaxDatagramSize)
+		datagram.Data = make([]byte, udpio.LargeDatagramSize)
 	}
 	datagram.Path, datagram.Data = path, datagram.Data[:size]
 	return datagram.Data

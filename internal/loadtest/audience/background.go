@@ -63,7 +63,7 @@ func (p *sdkPlayer) SelectDelivery(data []byte) emulator.Delivery {
 	followsGap := packet.SequenceNumber != p.latestSequenceNumber+1
 	p.latestSequenceNumber = packet.SequenceNumber
 	switch {
-	case packet.Type != chunk.TypeChunk:
+	case packet.Type != chunk.TypeChunk && !chunk.IsBundleType(packet.Type):
 		return emulator.DeliverDatagram
 	case followsGap || packet.FeedbackOverdue || packet.SequenceNumber%maxDeferredCount == 0:
 		return emulator.DeliverHeader

@@ -35,6 +35,11 @@ func computeLayout(bodySize int) Layout {
 	return Layout{bodySize, divideRoundingUp(bodySize, shardCount), shardCount, divideRoundingUp(shardCount, maxDataShards)}
 }
 
+// GetDataRange returns the part of the frame's Data that the data shard at index holds.
+func (l Layout) GetDataRange(index int) (start, end int) {
+	return max(index*l.ShardSize-bodyHeaderSize, 0), min((index+1)*l.ShardSize, l.BodySize) - bodyHeaderSize
+}
+
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
 
 // Block is a run of data shards with their parity shards. Any DataCount of them restore the data.
@@ -45,13 +50,16 @@ type Block struct {
 	DataCount, ParityCount  int
 }
 
+// CountParityShards returns how many parity shards a block of dataCount shards has.
+func CountParityShards(dataCount int) int { return dataCount/3 + 2 }
+
 // GetBlock returns the block at index, which must be below BlockCount.
 func (l Layout) GetBlock(index int) Block {
 	if l.BlockCount == 1 {
-		return Block{DataCount: l.ShardCount, ParityCount: l.ShardCount/3 + 2}
+		return Block{DataCount: l.ShardCount, ParityCount: CountParityShards(l.ShardCount)}
 	}
 	first, end := index*l.ShardCount/l.BlockCount, (index+1)*l.ShardCount/l.BlockCount
-	parityCount := l.ShardCount/l.BlockCount/3 + 2
+	parityCount := CountParityShards(l.ShardCount / l.BlockCount)
 	return Block{first, index * parityCount, end - first, parityCount}
 }
 

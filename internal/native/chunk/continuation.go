@@ -13,11 +13,15 @@ const (
 
 	continuationHeaderSize = 14
 	rangeHeaderSize        = 3
+	// acceptsBundlesFlag is beside the bits of the tracks. Earlier SDKs set 0x80.
+	acceptsBundlesFlag = 0x40
 )
 
 // Continuation tells a sender what a receiver already has.
 type Continuation struct {
 	Path PathStatus
+	// AcceptsBundles is false for a preparation, and for SDKs that do not know the format.
+	AcceptsBundles bool
 	// VideoCaptureTime is the capture time of the newest decodable video frame, or 0.
 	VideoCaptureTime int64
 	// Next is, for each track, the position after the newest decodable frame, or 0 if the receiver is
@@ -44,6 +48,9 @@ func (c *Continuation) Append(destination []byte) []byte {
 	start := len(destination)
 	destination = binary.BigEndian.AppendUint32(append(destination, Version, 0), c.Path.Encode())
 	destination = binary.BigEndian.AppendUint64(destination, uint64(c.VideoCaptureTime))
+	if c.AcceptsBundles {
+		destination[start+1] = acceptsBundlesFlag
+	}
 	for track, position := range c.Next {
 		if position != 0 {
 			destination[start+1] |= 1 << track
@@ -77,6 +84,7 @@ func ParseContinuation(data []byte) (Continuation, error) {
 		return Continuation{}, ErrVersion
 	}
 	c := Continuation{Path: DecodePathStatus(binary.BigEndian.Uint32(data[2:])), VideoCaptureTime: int64(binary.BigEndian.Uint64(data[6:]))}
+	c.AcceptsBundles = data[1]&acceptsBundlesFlag != 0
 	rest := data[continuationHeaderSize:]
 	for track := range c.Next {
 		if data[1]&(1<<track) == 0 {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/chunk"
 	"github.com/liverelay/liverelay/internal/native/playout"
 )
@@ -32,9 +33,11 @@ type blockAssembly struct {
 }
 
 // Buffers come in 4 size classes per power of 2, so at most a fifth of a buffer is unused.
+const sizeClassCount = 4 * 24
+
 var (
-	assemblyPools [4 * 24]sync.Pool
-	parityPool    = sync.Pool{New: func() any { return new([chunk.MaxShardSize]byte) }}
+	assemblyPools [sizeClassCount]sync.Pool
+	parityPool    = sync.Pool{New: func() any { return new([chunk.MaxBundleShardSize]byte) }}
 )
 
 func findSizeClass(size int) (class, capacity int) {
@@ -77,9 +80,14 @@ func (a *assembly) Release() {
 	assemblyPools[class].Put(a)
 }
 
+func (b *blockAssembly) addParity(index int, shard []byte) {
+	buffer := parityPool.Get().(*[chunk.MaxBundleShardSize]byte)
+	b.parity = append(b.parity, chunk.ParityShard{Index: index, Data: append(buffer[:0], shard...)})
+}
+
 func (b *blockAssembly) releaseParity() {
 	for _, parity := range b.parity {
-		parityPool.Put((*[chunk.MaxShardSize]byte)(parity.Data[:chunk.MaxShardSize]))
+		parityPool.Put((*[chunk.MaxBundleShardSize]byte)(parity.Data[:chunk.MaxBundleShardSize]))
 	}
 	clear(b.parity)
 	b.parity = b.parity[:0]
@@ -89,6 +97,16 @@ func (a *assembly) isComplete() bool { return a.missingBlockCount == 0 }
 
 func (a *assembly) id() chunk.FrameID {
 	return chunk.FrameID{Track: a.frame.Track, Position: a.frame.Position}
+}
+
+// setFrame completes a with a copy of frame, which must have a's layout.
+func (a *assembly) setFrame(frame *media.Frame) {
+	for index := range a.blocks {
+		a.blocks[index].releaseParity()
+	}
+	a.missingBlockCount = 0
+	a.frame.Generation, a.frame.CaptureTime, a.frame.Timestamp = frame.Generation, frame.CaptureTime, frame.Timestamp
+	a.frame.Data = slices.Clip(append(a.body[:0], frame.Data...))
 }
 
 // addChunk stores chunk, which must have a's layout. It returns whether the chunk was needed, and the
@@ -106,9 +124,7 @@ func (a *assembly) addChunk(mediaChunk *chunk.Chunk) (needed bool, recoveredCoun
 	if mediaChunk.ShardIndex < block.DataCount {
 		copy(data[mediaChunk.ShardIndex*chunkSize:], mediaChunk.Shard)
 	} else {
-		buffer := parityPool.Get().(*[chunk.MaxShardSize]byte)
-		parity := chunk.ParityShard{Index: mediaChunk.ShardIndex, Data: append(buffer[:0], mediaChunk.Shard...)}
-		state.parity = append(state.parity, parity)
+		state.addParity(mediaChunk.ShardIndex, mediaChunk.Shard)
 	}
 	if receivedCount+1 < block.DataCount {
 		return true, 0

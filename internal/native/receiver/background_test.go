@@ -32,6 +32,7 @@ func TestBackgroundReceiverReportsTheSamePacketsFromHeaders(t *testing.T) {
 			peer.pollFor(33 * time.Millisecond)
 			reports[index], _ = chunk.ParseFeedback(peer.report) // An error leaves SequenceNumber 0.
 			reports[index].LastVideo = chunk.FrameID{}
+			reports[index].BufferDelay = reports[index].BufferDelay.Round(100 * time.Millisecond) // Only playback drifts.
 		}
 		if !reflect.DeepEqual(reports[0], reports[1]) || reports[1].SequenceNumber == 0 {
 			t.Fatalf("position %d: report = %+v, expected %+v", position, reports[1], reports[0])

@@ -25,7 +25,7 @@ func (t fragmentTable) addFragment(fragment chunk.Packet) (whole chunk.Packet, o
 	}
 	delete(t, head.SequenceNumber%chunk.MaxReportedPackets)
 	delete(t, tail.SequenceNumber%chunk.MaxReportedPackets)
-	head.Type -= chunk.HeadTypeOffset
+	head.Type = chunk.GetWholeType(head.Type)
 	head.Payload = slices.Concat(head.Payload, tail.Payload)
 	return head, true
 }

@@ -23,7 +23,7 @@ var (
 
 // canPadFully reports whether the link has the capacity and the MTU for a large batch of full-size datagrams.
 func (s *Sender) canPadFully(now time.Duration) bool {
-	return s.usesLargeBatches() && !s.unvalidated && !s.mtu.isBlackHole() && !s.path.IsCongested(now) &&
+	return s.usesLargeBatches() && !s.canUseBundles(now) && !s.unvalidated && !s.mtu.isBlackHole() && !s.path.IsCongested(now) &&
 		s.path.Bitrate() >= s.getSentVideoBitrate()+paddingHeadroom
 }
 
@@ -45,14 +45,14 @@ func (s *Sender) padFully(payload []byte) []byte {
 	return append(payload, zeroPayload[len(payload):]...)
 }
 
-// canBundle reports whether all that is due of t is its only data shard.
-func (t *transfer) canBundle() bool {
+// canSharePacket reports whether all that is due of t is its only data shard.
+func (t *transfer) canSharePacket() bool {
 	return t.payloadType == chunk.TypeChunk && t.dataCount == 1 && t.dueCount == 1 && !t.used.Contains(0)
 }
 
-// sendBundle sends t, which has firstID, and the due audio frames that follow it in one packet. isBeforeHint says
+// sendAudioPacket sends t, which has firstID, and the due audio frames that follow it in one packet. isBeforeHint says
 // that a hint will follow the audio.
-func (s *Sender) sendBundle(
+func (s *Sender) sendAudioPacket(
 	now time.Duration, writer transport.PacketWriter, t *transfer, firstID uint16, isBeforeHint bool,
 ) {
 	buffer := payloadPool.Get().(*[maxPayloadSize]byte)
@@ -62,16 +62,15 @@ func (s *Sender) sendBundle(
 		sizeLimit = max(min(sizeLimit, udpio.SafeDatagramSize), int(t.datagramSize))
 	}
 	packet := sentPacket{sendTime: now, transferID: firstID, kind: kindAudio}
-	for id := firstID; t != nil && t.canBundle(); t, id = s.findDueTransfer(now, kindAudio) {
+	for id := firstID; t != nil && t.canSharePacket(); t, id = s.findDueTransfer(now, kindAudio) {
 		if id != firstID+uint16(packet.transferCount) || len(payload)+int(t.datagramSize) > sizeLimit {
 			break
 		}
-		_, mediaChunk := s.takeShard(now, t)
-		payload = append(payload, mediaChunk...)
+		payload = append(payload, t.getChunk(s.takeShard(now, t))...)
 		packet.transferCount++
 	}
 	payload, uncopiedID, hasAllCopies := s.appendAudioCopies(now, payload, firstID-1, sizeLimit)
-	needsCopy := s.shouldCopyBundle()
+	needsCopy := s.shouldCopyAudioPacket()
 	if s.isFullyPadded && (t != nil || isBeforeHint || needsCopy) {
 		payload = s.padFully(payload)
 	}
@@ -88,8 +87,8 @@ func (s *Sender) sendBundle(
 	}
 }
 
-// shouldCopyBundle reports whether a large batch leaves a lossy path too little time to repair its audio.
-func (s *Sender) shouldCopyBundle() bool {
+// shouldCopyAudioPacket reports whether a large batch leaves a lossy path too little time to repair its audio.
+func (s *Sender) shouldCopyAudioPacket() bool {
 	lossRate, _ := s.path.LossRate()
 	return s.isFullyPadded && s.path.RTT() > maxHeldRepairRTT && lossRate >= minAudioCopyLossRate
 }

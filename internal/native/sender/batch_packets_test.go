@@ -76,7 +76,7 @@ func TestSuspensionDiscardsQueuedVideo(t *testing.T) {
 	peer := newSimulcastPeer(t)
 	peer.playFrames(50)
 	peer.sender.config.Stream.Append(newVideoFrame(peer.frameCount))
-	peer.now = peer.now.Add(batchInterval)
+	peer.now = peer.now.Add(2 * testFrameInterval)
 	peer.pollFor(t, 0)
 	if due, _ := peer.sender.queues[kindVideo].findDue(); due == nil {
 		t.Fatal("the pacer did not hold a part of the keyframe")

@@ -10,9 +10,10 @@ import (
 
 // selection is a frame to send, with its relation to the frame before it. frame is nil if none is due.
 type selection struct {
-	frame          *media.Frame
-	predecessorTag uint32
-	payloadType    uint8
+	frame *media.Frame
+	// timestamp is a splice's tag of its predecessor, or a bundle's path status.
+	timestamp   uint32
+	payloadType uint8
 }
 
 // schedule decides which frames a peer gets, and when.
@@ -24,6 +25,12 @@ type schedule interface {
 	takeVideo(now time.Duration) selection
 	// takeAudio also returns heartbeats.
 	takeAudio() selection
+	// canBundle reports whether the link is fast enough for audio to share the video's packets.
+	canBundle() bool
+	// peekVideo returns the size of the video frame that follows the latest, and how far it trails the cache, or zeros.
+	peekVideo() (size int, backlog time.Duration)
+	// isLive reports whether the peer is playing, and all cached frames have been taken.
+	isLive() bool
 	// takeLiveEdge returns the capture time for a chunk.TypeLiveEdge packet, if one is due.
 	takeLiveEdge() (captureTime time.Duration, ok bool)
 	// abandonVideo reports whether a newer keyframe replaces frame, which has lost packets, and if so continues from
@@ -67,7 +74,7 @@ func (c *cursor) selectFrame(frame *media.Frame) selection {
 		result.payloadType = chunk.TypeStartChunk
 	} else if frame.Track != c.track || frame.Position != c.next {
 		result.payloadType = chunk.TypeSpliceChunk
-		result.predecessorTag = chunk.FrameID{Track: c.track, Position: c.next - 1}.GetTag()
+		result.timestamp = chunk.FrameID{Track: c.track, Position: c.next - 1}.GetTag()
 	}
 	*c = cursor{track: frame.Track, next: frame.Position + 1}
 	return result

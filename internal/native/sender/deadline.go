@@ -58,7 +58,7 @@ func (s *Sender) announceDeadline(wallTime time.Time, now time.Duration, writer 
 	}
 	const size = chunk.PacketOverhead + chunk.TimingSize
 	if d.presentationDelay == 0 && d.heardDelay == 0 || now < d.timingTime || writer.GetBudget() < size ||
-		s.packets.Len() >= maxPacketsInFlight {
+		s.inFlightCount >= maxPacketsInFlight {
 		return
 	}
 	if s.config.GetRegionTime != nil {

@@ -41,6 +41,7 @@ func (s *Sender) getSentVideoBitrate() int {
 }
 
 // discardSuspendedVideo lets a suspension also end the transfers that a late relay has queued, except those of a start.
+// A bundle still gets its first burst, which has the audio.
 func (s *Sender) discardSuspendedVideo(now time.Duration) {
 	state, queue := &s.degradation, &s.queues[kindVideo]
 	if queue.transfers.Len() == 0 || now < s.pathStartTime+settlingDuration ||
@@ -48,8 +49,11 @@ func (s *Sender) discardSuspendedVideo(now time.Duration) {
 		return
 	}
 	state.isVideoSuspended = true
-	for queue.transfers.Len() > 0 {
-		queue.removeOldest()
+	for index := range queue.transfers.Len() {
+		t := queue.transfers.At(index)
+		if !t.isBundle() || t.used.Len() > 0 {
+			t.arrivedCount, t.dueCount = t.dataCount, 0
+		}
 	}
 }
 
@@ -76,6 +80,14 @@ func (s *Sender) takeVideo(now time.Duration) selection {
 	}
 }
 
+// measureExtraHold returns by how much this viewer's frames are held longer than the relay's controller allows for.
+func (s *Sender) measureExtraHold() time.Duration {
+	if s.degradation.limits.UsesLargeBatches {
+		return max(s.chooseBatchExtension(), s.bundles.pause-largeBatchInterval)
+	}
+	return s.bundles.pause / 2
+}
+
 // MeasureLoad returns false unless the peer is a viewer who is being sent to.
 func (s *Sender) MeasureLoad(wallTime time.Time) (congestion.ViewerLoad, bool) {
 	now := s.getOffset(wallTime)
@@ -97,10 +109,10 @@ func (s *Sender) MeasureLoad(wallTime time.Time) (congestion.ViewerLoad, bool) {
 	}
 	oldest := schedule.video.getNextFrame(s.config.Stream)
 	if t, _ := s.queues[kindVideo].findDue(); t != nil && !t.repaired {
-		oldest = t.frame.Original()
+		oldest = s.bundles.findOldestVideo(t).Original()
 	}
 	if oldest != nil {
-		load.Lateness = min(schedule.measureBacklog(oldest), wallTime.Sub(oldest.ArrivalTime)) - s.chooseBatchExtension()
+		load.Lateness = min(schedule.measureBacklog(oldest), wallTime.Sub(oldest.ArrivalTime)) - s.measureExtraHold()
 	}
 	return load, true
 }

@@ -38,6 +38,9 @@ func (s *keyframeSchedule) abandonVideo(frame *media.Frame, hasTimedOut bool) bo
 }
 
 func (*keyframeSchedule) advanceTime(time.Duration, *congestion.Estimator, int) bool { return false }
+func (*keyframeSchedule) canBundle() bool                                            { return false }
+func (*keyframeSchedule) peekVideo() (int, time.Duration)                            { return 0, 0 }
+func (*keyframeSchedule) isLive() bool                                               { return false }
 func (*keyframeSchedule) takeAudio() selection                                       { return selection{} }
 func (*keyframeSchedule) takeLiveEdge() (time.Duration, bool)                        { return 0, false }
 func (*keyframeSchedule) confirmVideo(chunk.FrameID)                                 {}

@@ -59,7 +59,7 @@ func (s *Sender) sendFragments(
 	headSize := (len(payload) + 1) / 2
 	head := sentPacket{sendTime: tail.sendTime, size: uint16(chunk.PacketOverhead + headSize), kind: kindHead}
 	headHeader := header
-	headHeader.PayloadType += chunk.HeadTypeOffset
+	headHeader.PayloadType = chunk.GetHeadType(header.PayloadType)
 	s.recordPacket(writer.WriteRTP(headHeader, payload[:headSize]), head)
 	tail.size -= uint16(headSize)
 	header.PayloadType = chunk.TypeTail

@@ -210,7 +210,8 @@ func newSteadyAudience(t testing.TB, viewerCount, frameCount int) (deliverFrame 
 		chunk.GetChunks(frames[index])
 	}
 	for index := range peers {
-		peers[index] = newTestPeer(Config{Stream: stream, RTT: 55 * time.Millisecond})
+		continuation := chunk.Continuation{AcceptsBundles: index%10 != 0}
+		peers[index] = newTestPeer(Config{Stream: stream, RTT: 55 * time.Millisecond, Continuation: continuation.Append(nil)})
 	}
 	deliverFrame = func() {
 		frame := frames[0]
@@ -218,7 +219,7 @@ func newSteadyAudience(t testing.TB, viewerCount, frameCount int) (deliverFrame 
 		stream.Append(frame)
 		for _, peer := range peers {
 			if frame.Position%8 == 0 {
-				peer.sendFeedback(chunk.Feedback{Bitmap: allReceived, LastVideo: chunk.FrameID{Track: 1, Position: frame.Position - 8}})
+				peer.sendFeedback(chunk.Feedback{Bitmap: allReceived, LastVideo: chunk.FrameID{Track: 1, Position: frame.Position - 8}, BufferDelay: time.Second})
 			}
 			peer.pollFor(t, testFrameInterval)
 		}
@@ -264,6 +265,8 @@ func FuzzSender(f *testing.F) {
 		Received: []chunk.ReceivedRange{{FrameID: chunk.FrameID{Track: 1, Position: testGeneration + 20}, Shards: chunk.ShardSet{0x305}}},
 	}
 	feedback := chunk.Feedback{Bitmap: []byte{0x55, 0xf0, 0xff}, Ages: bytes.Repeat([]byte{0, 1, 0, 200}, 40), ReportTime: 100}
+	f.Add(continuation.Append(nil), feedback.Append(nil), false)
+	continuation.AcceptsBundles, feedback.BufferDelay = true, time.Second
 	f.Add(continuation.Append(nil), feedback.Append(nil), false)
 	f.Add([]byte{}, feedback.Append(nil), true)
 	stream := newTestStream(70)

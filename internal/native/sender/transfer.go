@@ -8,12 +8,14 @@ import (
 	"github.com/liverelay/liverelay/internal/support/deque"
 )
 
-// transfer is the delivery of one block of a frame. It ends when any dataCount shards have arrived.
+// transfer is the delivery of one block of a frame, or of a bundle, whose frame is its last one. It ends when any
+// dataCount shards have arrived.
 type transfer struct {
 	selection
 	startTime time.Duration
 	// used holds the shards that are in flight or have arrived.
 	used                    chunk.ShardSet
+	bundle                  bundleInfo
 	firstShard, firstParity uint16
 	datagramSize            uint16
 	dataCount, shardCount   uint8
@@ -37,14 +39,19 @@ func (t *transfer) scheduleShards(extraCount int) {
 }
 
 // takeShard returns the next due shard. Data comes before parity, which the receiver has to decode.
-func (t *transfer) takeShard() (index int, payload []byte) {
+func (t *transfer) takeShard() (index int) {
 	index = t.used.FindFirstAbsent()
 	t.used.Add(index)
 	t.dueCount--
+	return index
+}
+
+// getChunk returns the payload for a shard of a single frame.
+func (t *transfer) getChunk(index int) []byte {
 	if index < int(t.dataCount) {
-		return index, chunk.GetChunks(t.frame)[int(t.firstShard)+index]
+		return chunk.GetChunks(t.frame)[int(t.firstShard)+index]
 	}
-	return index, chunk.GetParity(t.frame)[int(t.firstParity)+index-int(t.dataCount)]
+	return chunk.GetParity(t.frame)[int(t.firstParity)+index-int(t.dataCount)]
 }
 
 // transferQueue holds transfers from the oldest unfinished one, under consecutive IDs.

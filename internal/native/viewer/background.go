@@ -20,7 +20,7 @@ func (e *Engine) EnterBackground(now time.Time) bool {
 	return true
 }
 
-// HandleUnauthenticatedHeader replaces HandleDatagram for a chunk.TypeChunk packet after EnterBackground.
+// HandleUnauthenticatedHeader replaces HandleDatagram for a chunk.TypeChunk packet or a bundle's shard after EnterBackground.
 func (e *Engine) HandleUnauthenticatedHeader(now time.Time, path udpio.Path, rtpHeader []byte) {
 	id := control.ConnectionID(binary.BigEndian.Uint32(rtpHeader[8:]))
 	if c := e.current; e.err == nil && c != nil && c.subject.Connection == id {

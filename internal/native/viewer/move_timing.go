@@ -11,7 +11,7 @@ import (
 // journal/recovery-timing.md and journal/conditional-resume.md have the measurements behind these values.
 const (
 	// maxRelayPause is the longest silence that a viewer tolerates while other relays answer. It covers a pause
-	// of 200 ms, a batch of 2 frames before it, and the relay's backlog after it. Any more is taken from the time
+	// of 200 ms, a usual pause between bundles before it, and the relay's backlog after it. Any more is taken from the time
 	// that other relays have for the herd of a crash.
 	maxRelayPause = 340 * time.Millisecond
 	// maxQueriedPause replaces it for a conditional resume, whose target hears the relay before that backlog.
@@ -35,7 +35,7 @@ const (
 // planMove spends the viewer's buffer at the start of a silence. A long buffer gives the relay time to return.
 func (r *recovery) planMove(now time.Time) {
 	e := r.engine
-	rtt, silence := e.network.rtt(), now.Sub(e.current.inputTime)
+	rtt, silence := e.network.rtt(), now.Sub(transport.PickLater(e.current.inputTime, e.playout.GetPauseEndTime()))
 	bufferLevel := e.playout.BufferLevel(now)
 	spareTime := bufferLevel - rtt - resumeMargin
 	maxWait := spareTime - repairRoundTrips*rtt

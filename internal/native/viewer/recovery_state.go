@@ -60,6 +60,9 @@ func (s recoveryState) applyEvent(now time.Time, event recoveryEvent) recoverySt
 	case recoveryRestartAnswered:
 		s.path = pathConfirmed
 	case recoveryMoveRequested:
+		if s.relay == relayStalled {
+			break // The viewer is leaving already, and an optional move would cancel its join.
+		}
 		if s.moveExpiry.IsZero() {
 			s.moveRequestTime = now
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/link"
 	"github.com/liverelay/liverelay/internal/loadtest/virtualtime"
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/native/chunk"
 	"github.com/liverelay/liverelay/internal/native/control"
 	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
@@ -293,7 +294,9 @@ func (s *simulation) publishFrames() {
 
 func (s *simulation) flushOutbox() {
 	for _, datagram := range s.crossBackbone(s.outbox) {
-		if len(datagram.data) > udpio.MaxDatagramSize {
+		packet, err := chunk.ParsePacket(datagram.data)
+		mayBeLarge := err == nil && datagram.direction == link.Downlink && (packet.Type == chunk.TypeKeepalive || chunk.IsBundleType(packet.Type))
+		if size := len(datagram.data); size > udpio.LargeDatagramSize || size > udpio.MaxDatagramSize && !mayBeLarge {
 			s.failf("datagram has %d bytes", len(datagram.data))
 		}
 		if s.isRouteUp(datagram.route) && (s.dropDatagram == nil || !s.dropDatagram(datagram)) {

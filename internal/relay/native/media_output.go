@@ -74,7 +74,7 @@ func (c *connection) pollMedia(now time.Time) time.Time {
 	c.media.sender.SetTCP(writer.Path.TCP)
 	deadline := c.media.sender.Poll(now, writer)
 	c.session.EndRead()
-	c.session.HoldEndTime = c.media.sender.GetHoldEndTime()
+	c.session.SetHoldEndTime(c.media.sender.GetHoldEndTime())
 	if c.media.sender.NeedsPreciseTimers() {
 		c.session.RequestPreciseWake(now, deadline)
 	}

@@ -151,7 +151,7 @@ func (p *testPeer) Poll(now time.Time) time.Time {
 	}
 	p.sentByteCount += frameSize * 9 / 8
 	p.frameTime = p.frameTime.Add(frameInterval)
-	p.HoldEndTime = now.Add(frameInterval)
+	p.SetHoldEndTime(now.Add(frameInterval))
 	return p.frameTime
 }
 

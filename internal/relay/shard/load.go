@@ -22,6 +22,11 @@ const (
 	// because it also delays the detection of a crash.
 	hintWait          = 40 * time.Millisecond
 	briefHintLifetime = 600 * time.Millisecond
+	// On a relay that is losing its CPU, the Plan follows too late, and a round of hints takes most of a brief hint's
+	// timeout. So a stall of stallWait, or a wait that grows past it, gets a long timeout at once. One that grows
+	// past starvedWait counts as longWait. See journal/bundles.md.
+	stallWait   = 60 * time.Millisecond
+	starvedWait = 200 * time.Millisecond
 	// With a large batch, longWait exceeds chunk.LongHintedSilenceTimeout. A viewer that is still here has found no other
 	// relay, and the requests of its next timeout would only displace the sound.
 	longWait = 500 * time.Millisecond
@@ -42,13 +47,15 @@ type loadState struct {
 	busyDuration                time.Duration
 	// pause is the longest step or late wake-up in the latest maintenance interval, and idleDuration its time without work.
 	pause, idleDuration time.Duration
-	// limitTime is when the viewers last got their limits, and hasLimits whether those reduce anything.
+	// limitTime is when the viewers last got their limits, limitWait the playing viewers' wait then, and hasLimits
+	// whether the limits reduce anything.
 	limitTime time.Time
+	limitWait time.Duration
 	hasLimits bool
 	// hintedTimeout falls only from hintedTimeoutEndTime, so that it still covers the wait at the next keyframe.
 	hintedTimeout        time.Duration
 	hintedTimeoutEndTime time.Time
-	// longWaitTime is when a pause or the wait of the playing viewers last reached longWait.
+	// longWaitTime is when a pause or the wait of the playing viewers last counted as longWait.
 	longWaitTime time.Time
 }
 
@@ -120,7 +127,8 @@ func (l *loadState) updateHintedTimeout(now time.Time, wait time.Duration) time.
 // limitViewers applies the relay's Plan to all viewers, and sends the hints that are due.
 func (s *Shard) limitViewers(now time.Time) {
 	plan, wait := s.group.Admission.Overload.Plan(), s.scheduler.playingWait()
-	if max(wait, s.load.pause) >= longWait {
+	isGrowing := wait > s.load.limitWait && now.Sub(s.load.limitTime) < briefHintLifetime*2/3
+	if max(wait, s.load.pause) >= longWait || isGrowing && wait >= starvedWait {
 		s.load.longWaitTime = now
 	}
 	var hint chunk.OverloadHint
@@ -131,10 +139,12 @@ func (s *Shard) limitViewers(now time.Time) {
 		hint = chunk.OverloadHint{SilenceTimeout: chunk.LongHintedSilenceTimeout, Lifetime: hintLifetime}
 	case plan.IsShortOfCPU:
 		hint = chunk.OverloadHint{SilenceTimeout: s.load.updateHintedTimeout(now, wait), Lifetime: hintLifetime}
+	case wait >= stallWait && (isGrowing || s.load.pause >= stallWait):
+		hint = chunk.OverloadHint{SilenceTimeout: chunk.LongHintedSilenceTimeout, Lifetime: 2 * briefHintLifetime}
 	case wait >= hintWait:
 		hint = chunk.OverloadHint{SilenceTimeout: chunk.MinHintedSilenceTimeout, Lifetime: briefHintLifetime}
 	}
-	s.load.limitTime, s.load.hasLimits = now, plan.IsActive()
+	s.load.limitTime, s.load.limitWait, s.load.hasLimits = now, wait, plan.IsActive()
 	for _, audience := range s.audiences {
 		for _, session := range audience.sessions {
 			if peer, isDegradable := session.peer.(DegradablePeer); isDegradable && session.state == StateActive {

@@ -100,7 +100,7 @@ func (s *Session) findUrgency(now, deadline time.Time) urgency {
 	switch {
 	case s.Kind.Role() != admission.RoleViewer || s.isConversation:
 		return urgencyUpstream
-	case s.isStarting(now) || !deadline.IsZero() && deadline.Sub(now) < maxPacerWait && !now.Before(s.HoldEndTime):
+	case s.isStarting(now) || !deadline.IsZero() && deadline.Sub(now) < maxPacerWait && !s.IsHolding(now):
 		return urgencyCatchingUp
 	default:
 		return urgencyPlaying
@@ -134,14 +134,19 @@ func (s *Shard) pollSessions(now time.Time) bool {
 }
 
 // chooseHandshakeQuota lets few joins pass polls that have reached their deadlines, because each join adds many
-// polls. No join passes a backlog in the socket, which is a queue that admission cannot see.
+// polls. No join passes a backlog in the socket, which is a queue that admission cannot see. From longWait, any handshake
+// would make the playing viewers time out too, so all of them wait until they are refused.
 func (s *Shard) chooseHandshakeQuota(hasDueSessions, hasBacklog bool) admission.HandshakeQuota {
 	if !hasDueSessions && !hasBacklog {
 		return admission.HandshakeQuota{TotalCount: idleHandshakeCount, JoinCount: idleHandshakeCount}
 	}
+	wait := s.scheduler.playingWait()
+	if wait >= longWait {
+		return admission.HandshakeQuota{}
+	}
 	quota := admission.HandshakeQuota{TotalCount: busyHandshakeCount}
 	s.busyStepCount++
-	if !hasBacklog && (s.scheduler.playingWait() < s.playingSlack() || s.busyStepCount%lateStepsPerJoin == 0) {
+	if !hasBacklog && (wait < s.playingSlack() || wait < starvedWait && s.busyStepCount%lateStepsPerJoin == 0) {
 		quota.JoinCount = 1
 	}
 	return quota

@@ -90,9 +90,8 @@ type Descriptor struct {
 
 // Session is the state that all kinds of peer share. A Peer embeds it. Only its shard's goroutine uses it.
 type Session struct {
-	timer timerwheel.Timer[*Session]
-	// HoldEndTime is the time before which a new frame needs no poll.
-	HoldEndTime time.Time
+	timer       timerwheel.Timer[*Session]
+	holdEndTime time.Time
 	// wheel belongs to the session's urgency.
 	wheel *timerwheel.Wheel[*Session]
 	peer  Peer

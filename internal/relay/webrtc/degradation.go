@@ -29,7 +29,7 @@ func (s *session) LimitService(_ time.Time, limits congestion.ServiceLimits, _ c
 
 // startBatch follows a poll. Feedback and the pacer cause further polls, which do not prolong the batch.
 func (s *session) startBatch(now time.Time) {
-	if s.holdsFrames && !now.Before(s.HoldEndTime) {
-		s.HoldEndTime = now.Add(batchInterval)
+	if s.holdsFrames && !s.IsHolding(now) {
+		s.SetHoldEndTime(now.Add(batchInterval))
 	}
 }

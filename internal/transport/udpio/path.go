@@ -3,8 +3,11 @@ package udpio
 
 import "net/netip"
 
-// MaxDatagramSize is the largest UDP payload that liverelay sends: IPv6 at an MTU of 1,280 bytes.
+// MaxDatagramSize is the largest UDP payload for a path that has not been probed: IPv6 at an MTU of 1,280 bytes.
 const MaxDatagramSize = 1232
+
+// LargeDatagramSize is the largest UDP payload that a relay probes for: IPv6 at an MTU of 1,500 bytes.
+const LargeDatagramSize = 1452
 
 // SafeDatagramSize is the UDP payload that every usable path carries, IPv4 tunnels included (RFC 9000, section 14).
 const SafeDatagramSize = 1200

@@ -66,6 +66,17 @@ func TestFailedGSOIsResentUnsegmentedAndDisabledOnlyForTheDevice(t *testing.T) {
 	}
 }
 
+func TestProbedDatagramsAreNotFragmented(t *testing.T) {
+	queue := newSendQueue(&fakeSender{getError: func(m message) error {
+		if m.segmentCount > 1 {
+			return syscall.EMSGSIZE
+		}
+		return nil
+	}}, &Counters{}, 16, true)
+	writeMedia(&queue, 1, LargeDatagramSize, LargeDatagramSize, MaxDatagramSize)
+	requireSends(t, &queue, MaxDatagramSize)
+}
+
 func TestBlockedSocketDropsMediaAndKeepsControl(t *testing.T) {
 	sender := &fakeSender{getError: func(message) error { return syscall.EAGAIN }}
 	queue := newSendQueue(sender, &Counters{}, 16, true)

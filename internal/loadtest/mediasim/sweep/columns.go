@@ -3,6 +3,7 @@ package main
 import (
 	"time"
 
+	"github.com/liverelay/liverelay/internal/loadtest/experience"
 	"github.com/liverelay/liverelay/internal/loadtest/mediasim"
 	"github.com/liverelay/liverelay/internal/media"
 )
@@ -39,6 +40,12 @@ func listColumns(experiment string) []column {
 		}
 		return values
 	}}
+	medianDelay := column{"delay_p50", 0.5, liveDelay.measure}
+	impaired := newMeanColumn("impaired_pct", func(r *result) float64 {
+		var totals experience.Totals
+		totals.AddResult(&r.Experience, r.Experience.Interval, nil)
+		return totals.ImpairedPercent()
+	})
 	// Gaps of over 2 frame intervals show what slower playout costs when it avoids a freeze.
 	stutter := newMeanColumn("stutter_pct", func(r *result) float64 { return r.GetGapPercent(r.Video, 70*time.Millisecond) })
 	switch experiment {
@@ -58,7 +65,7 @@ func listColumns(experiment string) []column {
 		return []column{
 			{"smooth_p95", 0.95, measureTime((*result).GetSmoothStartTime)},
 			newMeanColumn("freeze_pct", func(r *result) float64 { return r.GetFreezePercent(r.Video) }),
-			stutter, liveDelay,
+			impaired, stutter, medianDelay, liveDelay,
 			newMeanColumn("egress", func(r *result) float64 {
 				return float64(r.SteadyCost.ByteCount) / float64(r.Show.CountBytes(r.JoinTime+mediasim.SettleTime, r.EndTime))
 			}),
@@ -86,7 +93,13 @@ func listColumns(experiment string) []column {
 		return []column{
 			{"recovery_p50", 0.5, recovery}, {"recovery_p95", 0.95, recovery}, {"recovery_p99", 0.99, recovery},
 			newMeanColumn("froze_pct", func(r *result) int { return 100 * int(min(getRecovery(r), 1)) }),
-			stutter, liveDelay, overflows,
+			newMeanColumn("noticed_pct", func(r *result) float64 {
+				if r.Experience.FindImpairedInstant(experience.Interval{Start: r.Fault.Time, End: getReturnTime(r) + experience.EventWindow}) == experience.Never {
+					return 0
+				}
+				return 100
+			}),
+			impaired, stutter, liveDelay, overflows,
 			newMeanColumn("skips", func(r *result) uint64 { return r.Receiver.SkipCount }),
 		}
 	}
