@@ -71,6 +71,9 @@ func (v *Viewer) publishStatistics(now time.Time) {
 		IsVideoSuspended: v.engine.IsVideoSuspended(now),
 		Delay:            source.Playout.Delay, PresentationDelay: source.Playout.PresentationDelay,
 	})
+	if v.follower != nil {
+		v.statistics.IsVideoSuspended = !v.link.meter.HasVideo(now)
+	}
 	if captureTime := source.Playout.PictureCaptureTime; captureTime != 0 {
 		v.statistics.CaptureTime = time.UnixMicro(captureTime)
 	}

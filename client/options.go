@@ -15,7 +15,7 @@ import (
 	"github.com/liverelay/liverelay/internal/native/viewer"
 )
 
-// Options configures a Viewer. The callbacks named On... run on the goroutine of Run. They may call any method
+// Options configures a Viewer. The callbacks named On... run one at a time, and never after Run. They may call any method
 // of the Viewer, and must return within a few milliseconds.
 type Options struct {
 	// Bootstrap is the JSON document from FetchBootstrap.
@@ -54,6 +54,12 @@ type Options struct {
 	OnShowStateChange func(ShowState)
 	// OnCue receives each cue once, right after OnVideo or OnFrame has received its frame, or when that is heard.
 	OnCue func(Cue)
+	// OnGuestsChange receives the show's guests, the oldest first, whenever they change. ReadAudio has their sound even
+	// without it. With OnFrame, guests are only reported.
+	OnGuestsChange func([]Guest)
+	// OnGuestVideo is like OnVideo for the guest with that Show, and in sync with it. Each guest needs a decoder of its own.
+	// If it is nil, guests cost only their sound.
+	OnGuestVideo func(show string, frame VideoFrame)
 }
 
 // Frame is one H.264 access unit or one Opus packet.
@@ -91,6 +97,9 @@ const (
 	EventLookupFailure EventKind = "lookup_failure"
 	// EventRefreshFailure reports in Reason why a call of RefreshToken or RefreshBootstrap did not help.
 	EventRefreshFailure EventKind = "refresh_failure"
+	// EventGuestFailure reports in Reason why a guest's session has ended. The Viewer joins again, unless the token is
+	// revoked, at its session limit, or expired without RefreshToken.
+	EventGuestFailure EventKind = "guest_failure"
 	// EventStall means that no frame has arrived for 1.5 to 2 s, because the host is silent or absent, or
 	// because of a fault. The Viewer keeps trying, and reports EventStallEnd with the next frame.
 	EventStall    EventKind = "stall"
@@ -145,7 +154,8 @@ type Statistics struct {
 	LinkBitrate int
 	// TicketCount is how many resumes the Viewer can attempt without a full handshake.
 	TicketCount int
-	// IsVideoSuspended means that the relay is overloaded, and sends this Viewer only audio for now.
+	// IsVideoSuspended means that the relay is overloaded, and sends this Viewer only audio for now. For a guest, it means
+	// that no video arrives, for any reason.
 	IsVideoSuspended bool
 }
 
@@ -159,5 +169,6 @@ var (
 	// ErrUntrusted means that the relays' certificates do not match the bootstrap document. Fetch it again.
 	ErrUntrusted = viewer.ErrUntrusted
 
-	errAlreadyRun = errors.New("a Viewer runs only once")
+	errGuestLeft  error = viewer.StatusError{Status: control.StatusGuestLeft}
+	errAlreadyRun       = errors.New("a Viewer runs only once")
 )

@@ -11,6 +11,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/audio"
+	"github.com/liverelay/liverelay/internal/native/linkshare"
 	"github.com/liverelay/liverelay/internal/native/playout"
 	"github.com/liverelay/liverelay/internal/native/viewer"
 )
@@ -45,6 +46,9 @@ func (o *Options) validatePlayback() error {
 	if o.OnFrame != nil && o.OnVideo != nil {
 		return errors.New("both OnFrame and OnVideo are set, expected at most one")
 	}
+	if o.OnFrame != nil && o.OnGuestVideo != nil {
+		return errors.New("both OnFrame and OnGuestVideo are set, expected OnVideo in place of OnFrame")
+	}
 	if o.TargetDelay != 0 && (o.TargetDelay < playout.MinTargetDelay || o.TargetDelay > playout.MaxTargetDelay) {
 		return fmt.Errorf("TargetDelay is %s, expected 0 or %s to %s",
 			o.TargetDelay, playout.MinTargetDelay, playout.MaxTargetDelay)
@@ -52,12 +56,14 @@ func (o *Options) validatePlayback() error {
 	return nil
 }
 
-// ReadAudio fills pcm with the next 16-bit samples, left and right in turn. Call it from the audio device's
+// ReadAudio fills pcm with the next 16-bit samples, left and right in turn, of the host and all guests. Call it from the audio device's
 // callback: the picture follows the device's clock. outputLatency is the time until the first of these
 // samples is heard. The samples are silent while nothing plays, and with Options.OnFrame. ReadAudio never
 // waits for the network or for the goroutine of Run.
 func (v *Viewer) ReadAudio(pcm []int16, outputLatency time.Duration) {
-	v.audio.read(time.Now(), pcm, outputLatency)
+	now := time.Now()
+	v.audio.read(now, pcm, outputLatency)
+	v.guests.mixAudio(now, pcm, outputLatency)
 }
 
 func (r *audioReader) read(now time.Time, pcm []int16, outputLatency time.Duration) {
@@ -74,11 +80,13 @@ func (r *audioReader) read(now time.Time, pcm []int16, outputLatency time.Durati
 }
 
 // SetMaxBitrate limits the video to the best rendition of at most bitsPerSecond, or to the lowest if there is
-// none. A value of 0 or less removes the limit.
+// none. Each guest gets the same limit, and no video if none fits. A value of 0 or less removes the limit.
 func (v *Viewer) SetMaxBitrate(bitsPerSecond int) {
 	v.maxBitrate.Store(int64(bitsPerSecond))
 	v.wakeLoop()
 }
+
+func (v *Viewer) getMaxBitrate() int { return max(int(v.maxBitrate.Load()), 0) }
 
 // Pause leaves the relay and stops all traffic, frames and sound, for example when the app goes into the
 // background. Run continues.
@@ -123,6 +131,12 @@ func (v *Viewer) carryOverStatistics() {
 // stopEngine tells the relay and silences the audio.
 func (v *Viewer) stopEngine(ctx context.Context) {
 	v.audio.output.Store(&playout.AudioOutput{})
+	v.guests.stopPlayers(ctx)
+	v.guestList = guestList{}
+	v.leadership.Store(nil)
+	v.mutex.Lock()
+	v.link.meter = linkshare.Meter{}
+	v.mutex.Unlock()
 	v.tokenRefresh.isNeeded = false
 	v.tokenRefresh.cancelCall()
 	if v.engine != nil && v.engine.Err() == nil {
@@ -153,7 +167,7 @@ func (v *Viewer) isEngineObsolete() bool {
 func (v *Viewer) configurePlayback(config *viewer.Config) {
 	config.Policy = playout.DefaultPolicy()
 	config.Policy.TargetDelay = cmp.Or(v.options.TargetDelay, playout.DefaultTargetDelay)
-	config.Audio = v.audio.output.Load()
+	config.Audio, config.OnArrival = v.audio.output.Load(), v.handleArrival
 	config.OnAudio = func(now time.Time, frame *media.Frame) {
 		if !v.isEngineObsolete() {
 			v.queueCues(frame, now)

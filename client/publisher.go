@@ -23,10 +23,13 @@ type Publisher struct {
 	// getClockOrigin returns the instant of capture time 0. The first frame fixes it.
 	getClockOrigin func(now time.Time, captureTime time.Duration) time.Time
 
-	// callbackMutex lets one callback run at a time.
-	callbackMutex sync.Mutex
-	mutex         sync.Mutex
-	statistics    PublisherStatistics
+	// participants also lets one callback run at a time.
+	participants guestGroup
+	// runContext lasts as long as Run.
+	runContext context.Context
+
+	mutex      sync.Mutex
+	statistics PublisherStatistics
 	// earlierByteCount belongs to the sessions before the latest.
 	earlierByteCount uint64
 }
@@ -46,9 +49,11 @@ func NewPublisher(options PublisherOptions) (*Publisher, error) {
 			p.runCallback(func() { options.OnTargetBitrate(bitrates) })
 		})
 	}
+	p.configureParticipants()
+	_, refreshToken := p.participants.tokens.newUser()
 	urls := signaling.BuildPublisherURLs(options.Gateways, options.Show, options.IsStandby)
 	inner := publisher.Options{
-		URL: urls[0], FallbackURLs: urls[1:], Token: options.Token, RefreshToken: options.RefreshToken,
+		URL: urls[0], FallbackURLs: urls[1:], Token: options.Token, RefreshToken: refreshToken,
 		PacketBytes: options.MaxPacketSize, RateController: p.controller, Logger: options.Logger,
 		Listen: func() (publisher.Socket, error) { return listenWithNAT64(listenUDP, lookUpHost) },
 		OnLive: func() { p.changeState(PublisherLive, nil) }, OnPoll: p.updateStatistics,
@@ -56,6 +61,9 @@ func NewPublisher(options PublisherOptions) (*Publisher, error) {
 	}
 	if options.OnCue != nil {
 		inner.OnCue = p.fireCue
+	}
+	if options.OnParticipantsChange != nil {
+		inner.OnGuests = p.applyParticipants
 	}
 	for index := range max(len(options.Layers), 1) {
 		queue := publisher.NewFrameQueue(options.HasAudio && index == 0, func() { p.requestKeyframe(index) })
@@ -71,7 +79,12 @@ func (p *Publisher) Run(ctx context.Context) error {
 	if !p.changeState(PublisherConnecting, nil) {
 		return errors.New("a Publisher runs only once")
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	p.runContext = ctx
 	err := addEndReason(p.inner.Run(ctx))
+	cancel()
+	p.participants.stopPlayers(ctx)
+	p.participants.goroutines.Wait()
 	p.changeState(PublisherEnded, err)
 	return err
 }
@@ -98,11 +111,7 @@ func (p *Publisher) changeState(state PublisherState, cause error) bool {
 	return true
 }
 
-func (p *Publisher) runCallback(callback func()) {
-	p.callbackMutex.Lock()
-	defer p.callbackMutex.Unlock()
-	callback()
-}
+func (p *Publisher) runCallback(callback func()) { p.participants.runCallback(callback) }
 
 func (p *Publisher) requestKeyframe(layer int) {
 	if p.options.OnKeyframeRequest != nil && layer < len(p.options.Layers) {
@@ -133,7 +142,10 @@ func (p *Publisher) updateStatistics(connection *publisher.Client) {
 
 // NotifyNetworkChange moves the session to a new socket on the system's default network. Call it when the operating
 // system reports a change. Without the call, recovery starts only after the origin's feedback stops.
-func (p *Publisher) NotifyNetworkChange() { p.inner.NotifyNetworkChange() }
+func (p *Publisher) NotifyNetworkChange() {
+	p.inner.NotifyNetworkChange()
+	p.participants.forEachViewer((*Viewer).NotifyNetworkChange)
+}
 
 // GetStatistics returns a snapshot.
 func (p *Publisher) GetStatistics() PublisherStatistics {

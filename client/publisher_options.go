@@ -52,6 +52,11 @@ type PublisherOptions struct {
 	OnStateChange func(state PublisherState, err error)
 	// OnCue receives each cue once, as soon as the origin has written it into the show. Its CaptureTime is zero.
 	OnCue func(Cue)
+	// OnParticipantsChange receives the other people in the show whenever they change: the host, if this is a guest, and then
+	// the guests, the oldest first. Unless it is nil, Publisher.ReadAudio has their sound.
+	OnParticipantsChange func([]Guest)
+	// OnParticipantVideo is like Options.OnGuestVideo. It requires OnParticipantsChange.
+	OnParticipantVideo func(show string, frame VideoFrame)
 	// Logger, if set, receives the sessions and their failures.
 	Logger *slog.Logger
 }
@@ -100,6 +105,8 @@ var (
 	ErrReplaced = publisher.ErrReplaced
 	// ErrUnsuitableMedia means that the origin has refused an encoder setting, which the error's text names.
 	ErrUnsuitableMedia = publisher.ErrUnsuitableMedia
+	// ErrGuestRefused means that the token's parent has four guests already, or that a guest would have guests.
+	ErrGuestRefused = publisher.ErrGuestRefused
 	// ErrUnreachable means that the first offer has reached no gateway. Later network failures never end Run.
 	ErrUnreachable = errors.New("unreachable")
 )
@@ -107,6 +114,7 @@ var (
 var publisherErrors = map[error]error{
 	publisher.ErrUnauthorized: ErrUnauthorized, publisher.ErrTokenExpired: ErrTokenExpired, publisher.ErrRevoked: ErrRevoked,
 	publisher.ErrShowEnded: ErrShowEnded, publisher.ErrReplaced: ErrReplaced, publisher.ErrUnsuitableMedia: ErrUnsuitableMedia,
+	publisher.ErrGuestRefused: ErrGuestRefused,
 }
 
 // endError has the text of its cause, and also matches reason.
@@ -131,6 +139,9 @@ func (o *PublisherOptions) validate() error {
 	}
 	if len(o.Layers) > maxLayerCount || len(o.Layers) == 0 && !o.HasAudio {
 		return fmt.Errorf("got %d layers, expected 1 to %d, or none with HasAudio", len(o.Layers), maxLayerCount)
+	}
+	if o.OnParticipantVideo != nil && o.OnParticipantsChange == nil {
+		return errors.New("OnParticipantVideo is set, expected OnParticipantsChange too")
 	}
 	return ids.ValidateShowName(o.Show)
 }

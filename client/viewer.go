@@ -40,6 +40,12 @@ type Viewer struct {
 	// Prepare sets both. needsPreparation stays set until the goroutine of Run has seen it.
 	awaitsPlay, needsPreparation atomic.Bool
 
+	// follower is nil unless the Viewer belongs to the guests of another, or to a Publisher.
+	follower   *follower
+	guests     guestGroup
+	leadership atomic.Pointer[leadership]
+	link       linkUse
+
 	mutex      sync.Mutex
 	tasks      []func(now time.Time)
 	statistics Statistics
@@ -70,6 +76,7 @@ type Viewer struct {
 	showState control.ShowState
 	cues      cue.Reader
 	cueFrames []cueFrame
+	guestList guestList
 }
 
 // New validates options. It does no I/O.
@@ -85,6 +92,7 @@ func New(options Options) (*Viewer, error) {
 		return nil, err
 	}
 	v := &Viewer{options: options, token: options.Token, lookupHost: lookUpHost, listen: listenUDP}
+	v.configureGuests()
 	names := listRegionNames(bootstrap.Regions)
 	home := history.FindNearestRegion(names)
 	if v.pass, v.passErr = options.parsePass(names); v.pass != nil {
@@ -115,6 +123,7 @@ func (v *Viewer) Run(ctx context.Context) error {
 		return errAlreadyRun
 	}
 	defer v.goroutines.Wait()
+	defer v.guests.goroutines.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if err := v.replaceSocket(ctx); err != nil {
@@ -179,7 +188,7 @@ func (v *Viewer) pollEngine(ctx context.Context) (time.Time, error) {
 	if v.engine == nil {
 		return transport.PickEarlier(v.lookupTime, v.fallbackTime), nil
 	}
-	v.engine.SetMaxBitrate(int(v.maxBitrate.Load()))
+	v.steerEngine()
 	if v.needsKeyframe.Swap(false) {
 		v.engine.RequestKeyframe(v.engine.GetStatistics().Playout.VideoTrack)
 	}
@@ -187,6 +196,7 @@ func (v *Viewer) pollEngine(ctx context.Context) (time.Time, error) {
 	deadline := v.engine.Poll(now, socket)
 	socket.Flush()
 	v.publishStatistics(now)
+	v.publishGuests(ctx, now)
 	v.publishCues(now)
 	v.publishShowState()
 	v.publishStallEnd()
@@ -220,6 +230,7 @@ func (v *Viewer) startEngine(ctx context.Context, now time.Time) {
 		OnEvent: func(event viewer.Event) { v.handleEvent(ctx, event) },
 	}
 	v.configurePlayback(&config)
+	v.configureFollower(&config)
 	v.engine = viewer.New(now, config)
 	v.hasPreparationEnded = false
 	if link := v.socket.Load().link; link != 0 {
@@ -232,13 +243,15 @@ func (v *Viewer) startEngine(ctx context.Context, now time.Time) {
 func (v *Viewer) NotifyNetworkChange() {
 	v.isNetworkChanged.Store(true)
 	v.wakeLoop()
+	v.guests.forEachViewer((*Viewer).NotifyNetworkChange)
 }
 
-// RequestKeyframe asks the host for a video keyframe, for example after a decoder reset. Some encoders
+// RequestKeyframe asks the host and the guests for a video keyframe, for example after a decoder reset. Some encoders
 // ignore the request.
 func (v *Viewer) RequestKeyframe() {
 	v.needsKeyframe.Store(true)
 	v.wakeLoop()
+	v.guests.forEachViewer((*Viewer).RequestKeyframe)
 }
 
 // GetStatistics returns a snapshot.

@@ -122,7 +122,7 @@ func (l hostLink) startForwarder(ctx context.Context, originAddress string, seed
 	}
 	go readDatagrams(link.Uplink, hostSide, socketNumber)
 	go readDatagrams(link.Downlink, originSide.(*net.UDPConn), socketNumber)
-	go l.shapeDatagrams(ctx, seed, input, func(packet link.Packet[struct{}]) {
+	go shapeDatagrams(ctx, link.NewPipe[struct{}](time.Now(), l.parameters, seed), input, l.countCopies, func(packet link.Packet[struct{}]) {
 		if number := currentNumber.Load(); number != socketNumber {
 			socket, err := net.Dial("udp4", originAddress)
 			if err != nil {
@@ -142,10 +142,11 @@ func (l hostLink) startForwarder(ctx context.Context, originAddress string, seed
 	return hostSide.LocalAddr().(*net.UDPAddr).Port, nil
 }
 
-func (l hostLink) shapeDatagrams(
-	ctx context.Context, seed uint64, input <-chan link.Packet[struct{}], deliver func(link.Packet[struct{}]),
+// shapeDatagrams passes input through pipe. countCopies is that of a hostLink.
+func shapeDatagrams[Address any](
+	ctx context.Context, pipe *link.Pipe[Address], input <-chan link.Packet[Address], countCopies func(link.Direction, []byte) int,
+	deliver func(link.Packet[Address]),
 ) {
-	pipe := link.NewPipe[struct{}](time.Now(), l.parameters, seed)
 	for {
 		var deliveryTimer <-chan time.Time
 		if deliveryTime := pipe.GetNextDeliveryTime(); !deliveryTime.IsZero() {
@@ -154,11 +155,11 @@ func (l hostLink) shapeDatagrams(
 		select {
 		case packet := <-input:
 			copyCount := 1
-			if l.countCopies != nil {
-				copyCount = l.countCopies(packet.Direction, packet.Data)
+			if countCopies != nil {
+				copyCount = countCopies(packet.Direction, packet.Data)
 			}
 			for range copyCount {
-				pipe.Send(time.Now(), packet.Direction, struct{}{}, packet.Data)
+				pipe.Send(time.Now(), packet.Direction, packet.Address, packet.Data)
 			}
 		case <-deliveryTimer:
 			if packet, ok := pipe.Receive(time.Now()); ok {

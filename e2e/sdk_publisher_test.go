@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,14 +16,16 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/loadtest/phoneencoder"
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/media/source"
 	"github.com/liverelay/liverelay/internal/node/localcluster"
 	"github.com/liverelay/liverelay/mobile"
 )
 
 // sellerApp is a phone's app that publishes through the client or the mobile package.
 type sellerApp struct {
-	t       *testing.T
-	encoder *phoneencoder.Encoder
+	t         *testing.T
+	encoder   *phoneencoder.Encoder
+	startTime time.Time
 	// freshToken is the result of a refresh.
 	freshToken          string
 	notifyNetworkChange func()
@@ -73,6 +76,12 @@ type sellerOptions struct {
 	usesMobile        bool
 	gatewayURL, token string
 	maxBitrates       []int
+	// show defaults to sdkShow. parent is set for a guest.
+	show, parent string
+	// sound, unless it is nil, is played in a loop.
+	sound [][]byte
+	// earpiece, unless it is nil, gets the other participants.
+	earpiece *guestScreen
 }
 
 func (c sdkCluster) startSeller(options sellerOptions) *sellerApp {
@@ -80,6 +89,9 @@ func (c sdkCluster) startSeller(options sellerOptions) *sellerApp {
 	a := &sellerApp{
 		t: t, encoder: phoneencoder.New(startTime, len(options.maxBitrates), 1), bitrates: map[int]int{},
 		freshToken: signToken(t, c.Cluster, sdkShow, auth.RolePublisher),
+	}
+	if a.startTime, options.show = startTime, cmp.Or(options.show, sdkShow); options.parent != "" {
+		a.freshToken = c.signLinkedToken(options.show, options.parent)
 	}
 	if options.token == "" {
 		options.token = a.freshToken
@@ -94,7 +106,12 @@ func (c sdkCluster) startSeller(options sellerOptions) *sellerApp {
 	camera.Go(func() {
 		for ; t.Context().Err() == nil; time.Sleep(2 * time.Millisecond) {
 			a.encoder.EncodeFrames(time.Now(), func(layer int, frame *media.Frame) {
-				if err := write(layer, frame, frame.ArrivalTime.Sub(startTime)+time.Hour); err != nil {
+				captureTime := frame.ArrivalTime.Sub(startTime)
+				if options.sound != nil && !frame.Track.IsVideo() { // A microphone completes a packet after its last sample.
+					frame.Data = options.sound[int(captureTime/source.AudioPacketDuration)%len(options.sound)]
+					captureTime -= source.AudioPacketDuration
+				}
+				if err := write(layer, frame, captureTime+time.Hour); err != nil {
 					t.Error(err)
 				}
 			})
@@ -106,12 +123,18 @@ func (c sdkCluster) startSeller(options sellerOptions) *sellerApp {
 type frameWriter func(layer int, frame *media.Frame, captureTime time.Duration) error
 
 func (a *sellerApp) startMobile(seller sellerOptions) frameWriter {
-	options := &mobile.PublisherOptions{Gateways: seller.gatewayURL, Show: sdkShow, Token: seller.token, HasAudio: true, TokenSource: a, CueListener: a}
+	options := &mobile.PublisherOptions{Gateways: seller.gatewayURL, Show: seller.show, Token: seller.token, HasAudio: true, TokenSource: a, CueListener: a}
 	for _, maxBitrate := range seller.maxBitrates {
 		options.AddLayer(0, maxBitrate)
 	}
+	if seller.earpiece != nil {
+		options.ParticipantListener, options.ParticipantVideoSink = seller.earpiece, seller.earpiece
+	}
 	publisher, err := mobile.StartPublisher(options, a)
 	requireNoError(a.t, err)
+	if seller.earpiece != nil {
+		seller.earpiece.startSpeaker(convertMobileAudio(publisher.ReadAudio))
+	}
 	a.notifyNetworkChange, a.stop = publisher.NotifyNetworkChange, publisher.Stop
 	a.countSessions = func() int { return publisher.GetStatistics().SessionCount }
 	return func(layer int, frame *media.Frame, captureTime time.Duration) error {
@@ -124,7 +147,7 @@ func (a *sellerApp) startMobile(seller sellerOptions) frameWriter {
 
 func (a *sellerApp) startClient(seller sellerOptions) frameWriter {
 	options := client.PublisherOptions{
-		Gateways: strings.Fields(seller.gatewayURL), Show: sdkShow, Token: seller.token, HasAudio: true,
+		Gateways: strings.Fields(seller.gatewayURL), Show: seller.show, Token: seller.token, HasAudio: true,
 		RefreshToken: func(context.Context) (string, error) { return a.FetchToken() }, OnKeyframeRequest: a.OnKeyframeRequest,
 		OnCue:         func(cue client.Cue) { a.OnCue(&mobile.Cue{ID: cue.ID, Data: string(cue.Data)}) },
 		OnStateChange: func(state client.PublisherState, _ error) { a.addEvent(string(state)) },
@@ -137,8 +160,14 @@ func (a *sellerApp) startClient(seller sellerOptions) frameWriter {
 	for _, maxBitrate := range seller.maxBitrates {
 		options.Layers = append(options.Layers, client.Layer{MaxBitrate: maxBitrate})
 	}
+	if seller.earpiece != nil {
+		options.OnParticipantsChange, options.OnParticipantVideo = seller.earpiece.setGuests, seller.earpiece.addVideo
+	}
 	publisher, err := client.NewPublisher(options)
 	requireNoError(a.t, err)
+	if seller.earpiece != nil {
+		seller.earpiece.startSpeaker(publisher.ReadAudio)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		if err := publisher.Run(ctx); errors.Is(err, client.ErrShowEnded) {

@@ -42,8 +42,12 @@ func connectMedia(options *client.Options, sink VideoSink, listener Listener) {
 // little-endian, left and right in turn. outputLatencyMicros is the time until the first of them is heard.
 // The samples are silent while nothing plays, and without Options.VideoSink.
 func (p *Player) ReadAudio(sampleCount int, outputLatencyMicros int64) []byte {
+	return readAudio(p.viewer.ReadAudio, sampleCount, outputLatencyMicros)
+}
+
+func readAudio(read func(pcm []int16, outputLatency time.Duration), sampleCount int, outputLatencyMicros int64) []byte {
 	pcm := make([]int16, min(max(sampleCount, 0), SampleRate)*ChannelCount)
-	p.viewer.ReadAudio(pcm, time.Duration(outputLatencyMicros)*time.Microsecond)
+	read(pcm, time.Duration(outputLatencyMicros)*time.Microsecond)
 	data, _ := binary.Append(nil, binary.LittleEndian, pcm) // Only a type without a fixed size is an error.
 	return data
 }

@@ -67,6 +67,10 @@ type Options struct {
 	// ShowListener and CueListener may be null.
 	ShowListener ShowListener
 	CueListener  CueListener
+	// GuestListener may be null. With a VideoSink, ReadAudio has the guests' sound even then.
+	GuestListener GuestListener
+	// GuestVideoSink requires a VideoSink. If it is null, guests cost only their sound.
+	GuestVideoSink GuestVideoSink
 }
 
 // Statistics is a snapshot of client.Statistics.
@@ -141,6 +145,7 @@ func newViewer(options *Options, listener Listener) (*client.Viewer, error) {
 	}
 	connectMedia(&clientOptions, options.VideoSink, listener)
 	connectShowListener(&clientOptions, options.ShowListener, options.CueListener)
+	clientOptions.OnGuestsChange, clientOptions.OnGuestVideo = convertGuestListener(options.GuestListener), convertGuestSink(options.GuestVideoSink)
 	if source := options.TokenSource; source != nil {
 		clientOptions.RefreshToken = func(ctx context.Context) (string, error) {
 			return callSource(ctx, source.FetchToken)
@@ -200,8 +205,9 @@ func (p *Player) NotifyNetworkChange() { p.viewer.NotifyNetworkChange() }
 func (p *Player) RequestKeyframe() { p.viewer.RequestKeyframe() }
 
 // GetStatistics returns a snapshot.
-func (p *Player) GetStatistics() *Statistics {
-	source := p.viewer.GetStatistics()
+func (p *Player) GetStatistics() *Statistics { return convertStatistics(p.viewer.GetStatistics()) }
+
+func convertStatistics(source client.Statistics) *Statistics {
 	return &Statistics{
 		FirstFrameMillis: source.FirstFrameTime.Milliseconds(), WatchMillis: source.WatchTime.Milliseconds(),
 		FreezeMillis: source.FreezeTime.Milliseconds(), RoundTripMillis: source.RTT.Milliseconds(),

@@ -21,10 +21,12 @@ const (
 	StopReplaced        = "replaced"
 	StopUnsuitableMedia = "unsuitable_media"
 	StopUnreachable     = "unreachable"
+	StopGuestRefused    = "guest_refused"
 )
 
 var publisherStopReasons = map[error]string{
 	client.ErrReplaced: StopReplaced, client.ErrUnsuitableMedia: StopUnsuitableMedia, client.ErrUnreachable: StopUnreachable,
+	client.ErrGuestRefused: StopGuestRefused,
 }
 
 // PublisherListener controls the app's encoders. It is called one call at a time and never on the main thread, and its
@@ -48,6 +50,10 @@ type PublisherOptions struct {
 	// TokenSource, which fetches a publisher token here, and CueListener may be null.
 	TokenSource TokenSource
 	CueListener CueListener
+	// ParticipantListener may be null. Otherwise Publisher.ReadAudio has the sound of the other participants, and
+	// ParticipantVideoSink, unless it is null, their pictures.
+	ParticipantListener  GuestListener
+	ParticipantVideoSink GuestVideoSink
 
 	layers []client.Layer
 }
@@ -98,7 +104,9 @@ func convertPublisherOptions(options *PublisherOptions, listener PublisherListen
 	converted := client.PublisherOptions{
 		Gateways: strings.Fields(options.Gateways), Show: options.Show, Token: options.Token,
 		Layers: options.layers, HasAudio: options.HasAudio, IsStandby: options.IsStandby,
-		OnKeyframeRequest: listener.OnKeyframeRequest,
+		OnKeyframeRequest:    listener.OnKeyframeRequest,
+		OnParticipantsChange: convertGuestListener(options.ParticipantListener),
+		OnParticipantVideo:   convertGuestSink(options.ParticipantVideoSink),
 		OnTargetBitrate: func(bitrates []int) {
 			for layer, bitrate := range bitrates {
 				if previousBitrates == nil || bitrate != previousBitrates[layer] {

@@ -35,7 +35,7 @@ type watchCommand struct {
 }
 
 func (watchCommand) Help() string {
-	return "Logs each join, restart and resume to standard error. SIGUSR1 moves the session to a new socket, as a network change does. " +
+	return "Logs each join, restart and resume, and the show's guests, to standard error. SIGUSR1 moves the session to a new socket, as a network change does. " +
 		"To pipe picture and sound, use --output - --format mpegts."
 }
 
@@ -78,7 +78,7 @@ func (c watchCommand) Run(ctx context.Context) (err error) {
 	}
 	viewer, err := client.New(client.Options{
 		Bootstrap: bootstrap, RefreshBootstrap: gateways.FetchBootstrap, Region: c.Region, Show: c.Show, Token: c.Token,
-		Pass: pass, TargetDelay: targetDelay, OnFrame: sink.writeFrame, OnEvent: sink.logEvent,
+		Pass: pass, TargetDelay: targetDelay, OnFrame: sink.writeFrame, OnEvent: sink.logEvent, OnGuestsChange: sink.logGuests,
 	})
 	if err != nil {
 		return err
@@ -170,6 +170,14 @@ func (s *watchSink) logEvent(event client.Event) {
 		attributes = append(attributes, "retry_after", event.RetryAfter)
 	}
 	s.logger.Info(string(event.Kind), attributes...)
+}
+
+func (s *watchSink) logGuests(guests []client.Guest) {
+	attributes := []any{"count", len(guests)}
+	for _, guest := range guests {
+		attributes = append(attributes, "guest", guest.Show, "subject", guest.Subject)
+	}
+	s.logger.Info("guests", attributes...)
 }
 
 // logSummary returns an error if nothing played.

@@ -71,8 +71,8 @@ func splitAccessUnits(annexB []byte) (frames clipVideo) {
 	return frames
 }
 
-// splitOpusPackets requires one packet in each Ogg page.
-func splitOpusPackets(ogg []byte) (packets [][]byte) {
+// SplitOpusPackets requires one packet in each Ogg page.
+func SplitOpusPackets(ogg []byte) (packets [][]byte) {
 	reader, _, err := oggreader.NewWith(bytes.NewReader(ogg))
 	for err == nil && len(packets) < int(demoDuration/AudioPacketDuration) {
 		var page []byte
@@ -100,7 +100,7 @@ func NewDemo() *Demo { return new(*loadDemo()) }
 
 // NewClip returns a Demo of other files, which must have the frame rate, duration and packetization of clip/generate.sh.
 func NewClip(annexB, ogg []byte) *Demo {
-	return &Demo{video: splitAccessUnits(annexB), audio: splitOpusPackets(ogg)}
+	return &Demo{video: splitAccessUnits(annexB), audio: SplitOpusPackets(ogg)}
 }
 
 // Restart implements Source. It skips to the clip's next keyframe.

@@ -16,6 +16,7 @@ import (
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/cue"
 	"github.com/liverelay/liverelay/internal/media/source"
+	"github.com/liverelay/liverelay/internal/shows"
 	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 	"github.com/liverelay/liverelay/internal/webrtc/peer"
@@ -88,6 +89,8 @@ type Options struct {
 	OnPoll func(*Client)
 	// OnCue receives each cue once, on a goroutine of its own, with the relay's time.
 	OnCue func(message cue.Message, relayTime time.Time)
+	// OnGuests receives the fields of each signaling.CueList, on the goroutine of OnCue.
+	OnGuests func(parent string, guests []shows.Guest)
 	// RefreshToken replaces a token that a gateway has refused as expired.
 	RefreshToken func(context.Context) (string, error)
 	// Listen opens a socket on the present network.

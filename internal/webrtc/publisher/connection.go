@@ -36,7 +36,7 @@ func (p *Publisher) runConnection(ctx context.Context, options Options) (client 
 	defer cancel()
 	tasks.Go(func() { keepAdmissionValid(ctx, client.session, options.listURLs(), options.Logger) })
 	pathChanges := make(chan struct{}, 1)
-	if options.OnCue != nil {
+	if options.OnCue != nil || options.OnGuests != nil {
 		tasks.Go(func() { p.pollCues(ctx, client.session, pathChanges) })
 	}
 	err = p.driveClient(ctx, client, pathChanges)

@@ -28,7 +28,9 @@ func (p *Publisher) pollCues(ctx context.Context, session *signaling.Session, pa
 		list, err := session.WaitForCues(requestCtx, sessionURLs[urlIndex], nextIndex)
 		if err == nil {
 			nextIndex = list.NextIndex
-			p.fireCues(list)
+			if p.fireCues(list); p.options.OnGuests != nil {
+				p.options.OnGuests(list.Parent, list.Guests)
+			}
 		} else if requestCtx.Err() == nil {
 			if urlIndex = (urlIndex + 1) % len(sessionURLs); urlIndex == 0 {
 				select {
@@ -45,7 +47,7 @@ func (p *Publisher) pollCues(ctx context.Context, session *signaling.Session, pa
 // fireCues skips the cues that an earlier session has had.
 func (p *Publisher) fireCues(list signaling.CueList) {
 	for _, message := range list.Cues {
-		if !p.knownCueIDs[message.ID] {
+		if p.options.OnCue != nil && !p.knownCueIDs[message.ID] {
 			p.knownCueIDs[message.ID] = true
 			p.options.OnCue(message, time.UnixMilli(list.TimeMillis))
 		}

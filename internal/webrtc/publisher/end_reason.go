@@ -17,6 +17,8 @@ var (
 	ErrReplaced     = errors.New("replaced")
 	// ErrUnsuitableMedia means that the origin has refused an encoder setting.
 	ErrUnsuitableMedia = errors.New("unsuitable_media")
+	// ErrGuestRefused means that the token's parent can take no further guest, or that guests would be nested.
+	ErrGuestRefused = errors.New("guest_refused")
 )
 
 // ClassifyEnd returns the reason of a liverelay gateway's final refusal, or nil if err is no such refusal.
@@ -34,6 +36,8 @@ func ClassifyEnd(err error) error {
 		return ErrTokenExpired
 	case isDenied && (strings.HasSuffix(message, "the show has ended") || strings.HasSuffix(message, "show_ended")):
 		return ErrShowEnded
+	case refusal.Status == http.StatusConflict, isDenied && strings.HasSuffix(message, "guests, which is the limit"):
+		return ErrGuestRefused
 	case isDenied && strings.HasSuffix(message, "revoked"):
 		return ErrRevoked
 	case isDenied && strings.HasSuffix(message, "has replaced this one"):
