@@ -133,7 +133,7 @@ func addCommonHeaders(next http.Handler, region string) http.Handler {
 		header.Set("Access-Control-Allow-Origin", "*")
 		header.Set("Access-Control-Expose-Headers",
 			"Location, ETag, Link, Accept-Patch, Accept-Post, Retry-After, "+signaling.AdmissionHeader+", "+
-				signaling.ReconnectHeader+", "+signaling.RegionHeader)
+				signaling.ReconnectHeader+", "+signaling.RegionHeader+", "+bitratesHeader)
 		if request.Method != http.MethodOptions {
 			next.ServeHTTP(writer, request)
 			return

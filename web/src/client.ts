@@ -66,7 +66,7 @@ export abstract class Client<Options extends ClientOptions> {
   /** Aborts at `stop`. */
   protected readonly stopSignal = this.#lifetime.signal;
   protected readonly gateways: GatewayList;
-  protected readonly clock = new RelayClock();
+  protected readonly clock: RelayClock;
   /** Set while a new connection is being made. */
   #attempt?: AbortController;
   #restartTime = -Infinity;
@@ -84,14 +84,19 @@ export abstract class Client<Options extends ClientOptions> {
   #earlierFailures: string[] = [];
   protected connection?: Connection;
 
-  /** An idle relay sends a keepalive every 100 ms, so `silenceTimeoutMs` without input means a fault. */
+  /**
+   * An idle relay sends a keepalive every 100 ms, so `silenceTimeoutMs` without input means a fault. A client with an
+   * `owner` uses that one's tokens, gateways and clock, and leaves the browser's network events to it.
+   */
   protected constructor(
     protected readonly options: Options,
     private readonly protocol: "whip" | "whep",
     private readonly silenceTimeoutMs: number,
+    private readonly owner?: Client<ClientOptions>,
   ) {
-    this.#tokens = new TokenSource(options);
-    this.gateways = new GatewayList(options.gateway);
+    this.#tokens = owner ? owner.#tokens : new TokenSource(options);
+    this.gateways = owner?.gateways ?? new GatewayList(options.gateway);
+    this.clock = owner?.clock ?? new RelayClock();
   }
 
   /** Returns a connected session, or rejects. It closes the session if `signal` aborts first. */
@@ -142,8 +147,10 @@ export abstract class Client<Options extends ClientOptions> {
       if (network?.type !== networkType) this.notifyNetworkChange();
       networkType = network?.type;
     };
-    addListener(network, "change", signal, handleChange);
-    addListener(window, "online", signal, () => this.notifyNetworkChange());
+    if (!this.owner) {
+      addListener(network, "change", signal, handleChange);
+      addListener(window, "online", signal, () => this.notifyNetworkChange());
+    }
     addListener(window, "pagehide", signal, (event: PageTransitionEvent) => this.#handlePageHide(event));
     addListener(window, "pageshow", signal, (event: PageTransitionEvent) => event.persisted && this.#restartAttempt());
     this.#setState("connecting");
@@ -368,8 +375,8 @@ export abstract class Client<Options extends ClientOptions> {
     for (; !this.#lifetime.signal.aborted; await sleep(POLL_INTERVAL_MS)) {
       const connection = this.connection;
       const silenceMs = (await connection?.measureSilence()) ?? 0;
-      if (connection?.clockReading) this.clock.addReading(connection.clockReading);
-      if (connection && performance.now() - this.#connectTime > SENDER_REPORT_TIMEOUT_MS) {
+      if (connection?.clockReading && !this.owner) this.clock.addReading(connection.clockReading);
+      if (connection && !this.owner && performance.now() - this.#connectTime > SENDER_REPORT_TIMEOUT_MS) {
         this.clock.refresh(connection.gateway!.buildUrl("time")).catch(() => {}); // A later poll asks again.
       }
       this.handlePoll();

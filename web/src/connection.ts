@@ -8,6 +8,8 @@ const REQUEST_TIMEOUT_MS = 5000;
 const MOVE_DURATION_MS = 10_000;
 /** A draining relay adds this CSRC, "MOVE" in ASCII, to its packets. */
 const MOVE_CSRC = 0x4d4f5645;
+/** The answer to a report has it. docs/whip-whep.md describes it. */
+const BITRATES_HEADER = "Liverelay-Bitrates";
 
 /** An HTTP response whose status is not 2xx. */
 export class StatusError extends Error {
@@ -64,6 +66,16 @@ export interface Resource {
 export interface RenditionLimits {
   max_bitrate: number;
   display_size: number;
+  /** The relay sends no video while even the lowest rendition exceeds this. */
+  video_cutoff: number;
+  /** The part of the link that other sessions need. */
+  reserved_bitrate: number;
+}
+
+/** The bitrate of the whole link as a relay has measured it, and the `performance.now()` of that. */
+export interface LinkEstimate {
+  bitrate: number;
+  time: number;
 }
 
 /** A player's totals for one session. docs/whip-whep.md describes the fields. */
@@ -90,6 +102,11 @@ export abstract class Connection {
   videoPacketCount = 0;
   sentFrameCount = 0;
   roundTripTimeMs = 0;
+  /** Received bytes, with RTP headers. */
+  readonly byteCounts = { audio: 0, video: 0 };
+  /** From the answers to reports. The second is 0 while the show has no video. */
+  linkEstimate?: LinkEstimate;
+  lowestVideoBitrate?: number;
   /** The relay's latest sender report. */
   clockReading?: ClockReading;
   /** Returns the session's report, and a function to call once the relay has it. */
@@ -158,6 +175,7 @@ export abstract class Connection {
       if (report.type === "candidate-pair") receivedBytes += report.bytesReceived ?? 0;
       if (report.type === "inbound-rtp" && report.framesDecoded) this.decodedFrameCount = report.framesDecoded;
       if (report.type === "inbound-rtp" && report.kind === "video") this.videoPacketCount = report.packetsReceived;
+      if (report.type === "inbound-rtp") this.byteCounts[report.kind as "audio" | "video"] = report.bytesReceived + (report.headerBytesReceived ?? 0);
       if (report.type === "outbound-rtp") sentFrameCount += report.framesEncoded ?? 0;
     }
     this.sentFrameCount = sentFrameCount;
@@ -197,7 +215,7 @@ export abstract class Connection {
     const { report, confirm } = this.prepareReport?.() ?? {};
     try {
       const headers = report && { "Content-Type": "application/json" };
-      await sendRequest(method, this.resource, headers, JSON.stringify(report));
+      this.#readBitrates(await sendRequest(method, this.resource, headers, JSON.stringify(report)));
       confirm?.();
       this.isDeleted ||= method === "DELETE";
     } catch (error) {
@@ -208,5 +226,11 @@ export abstract class Connection {
       if (error.status === 404 && method === "DELETE") confirm?.();
     }
     return undefined;
+  }
+
+  #readBitrates(response: Response): void {
+    const [, link, lowest] = response.headers.get(BITRATES_HEADER)?.match(/^link=(\d+), lowest=(\d+)/)?.map(Number) ?? [];
+    if (link > 0) this.linkEstimate = { bitrate: link, time: performance.now() };
+    this.lowestVideoBitrate = lowest;
   }
 }

@@ -1,5 +1,7 @@
 /** Reads the messages that a show's origin writes into its encoded video and audio. See internal/media/cue. */
 
+import type { Guest } from "./guest-group.js";
+
 export interface CueMessage {
   id: string;
   key?: string;
@@ -13,7 +15,13 @@ export interface CueMessage {
   delay_ms?: number;
 }
 
-/** A frame that has cues, or changes the presentation delay. */
+export interface GuestList {
+  /** Rises with each change. */
+  revision: number;
+  guests: Guest[];
+}
+
+/** A frame that has cues or a guest list, or changes the presentation delay. */
 export interface FrameMessages {
   /** Identifies the connection that has delivered the frame. */
   peerIndex: number;
@@ -22,6 +30,7 @@ export interface FrameMessages {
   messages: CueMessage[];
   /** The presentation delay, if it differs from that of the connection's previous video frame. It starts at 0. */
   delayMs?: number;
+  guestList?: GuestList;
 }
 
 type EncodedFrame = RTCEncodedVideoFrame | RTCEncodedAudioFrame;
@@ -32,6 +41,8 @@ type ReceiverId = Pick<FrameMessages, "peerIndex" | "kind">;
 function readFrames({ readable, writable }: EncodedStreams, { peerIndex, kind }: ReceiverId, post: (json: string) => void): void {
   const cueMarker = "liverelay-cues-1";
   const delayMarker = "liverelay-time-1";
+  // No cue's data can match, because the marker would end in a string, and `revision` follow that string at once.
+  const guestListPattern = /liverelay-gsts-1(\{"revision":\d+,"guests":\[(?:"(?:[^"\\]|\\.)*"|[^"\]])*\]\})/;
   const decoder = new TextDecoder();
   // A keyframe without a delay means 0. Chromium also delivers a keyframe whose first packets are lost, without its SPS.
   const listSeiPayloads = (data: Uint8Array) => {
@@ -51,10 +62,12 @@ function readFrames({ readable, writable }: EncodedStreams, { peerIndex, kind }:
     }
     return payloads;
   };
-  // The padding of an Opus packet ends with the JSON array. With RED, the previous packet comes first.
+  // The padding of an Opus packet ends with the cues' "}]" or the guest list's "]}". With RED, the previous packet comes first.
   const listPaddings = (data: Uint8Array) => {
-    const text = data[data.length - 1] === 0x5d && data[data.length - 2] === 0x7d ? decoder.decode(data) : "";
-    const paddings: string[] = [];
+    const ending = (data[data.length - 2] << 8) | data[data.length - 1];
+    if (ending !== 0x7d5d && ending !== 0x5d7d) return [];
+    const text = decoder.decode(data);
+    const paddings = [text.match(guestListPattern)?.[0] ?? ""];
     for (let index = text.indexOf(cueMarker); index >= 0; index = text.indexOf(cueMarker, index + 1)) paddings.push(text.slice(index));
     return paddings;
   };
@@ -69,15 +82,24 @@ function readFrames({ readable, writable }: EncodedStreams, { peerIndex, kind }:
     }
     return [];
   };
+  const parseGuestList = (payloads: string[]): unknown => {
+    const json = payloads.map((payload) => payload.match(guestListPattern)?.[1]).find(Boolean);
+    try {
+      return json && JSON.parse(json);
+    } catch {
+      return undefined; // An exception would end the stream.
+    }
+  };
   let previousDelayMs = 0;
   const transform = (frame: EncodedFrame, controller: TransformStreamDefaultController<EncodedFrame>) => {
     const payloads = (kind === "video" ? listSeiPayloads : listPaddings)(new Uint8Array(frame.data));
     const delayText = payloads.filter((payload) => payload.startsWith(delayMarker)).pop()?.slice(delayMarker.length);
     const delayMs = delayText ? Number(delayText) : previousDelayMs;
     const messages = parseMessages(payloads);
-    if (messages.length > 0 || delayMs !== previousDelayMs) {
+    const guestList = parseGuestList(payloads);
+    if (messages.length > 0 || guestList || delayMs !== previousDelayMs) {
       const rtpTimestamp = frame.getMetadata().rtpTimestamp ?? frame.timestamp;
-      post(JSON.stringify({ peerIndex, kind, rtpTimestamp, messages, delayMs: delayMs === previousDelayMs ? undefined : delayMs }));
+      post(JSON.stringify({ peerIndex, kind, rtpTimestamp, messages, guestList, delayMs: delayMs === previousDelayMs ? undefined : delayMs }));
     }
     previousDelayMs = delayMs;
     controller.enqueue(frame);

@@ -10,6 +10,8 @@ const NONCE_SIZE = 12;
 const HAS_FIELDS = 0x80;
 /** A flag in the start mode: the decoder may lack the High profile. */
 const IS_BASELINE_ONLY = 0x40;
+/** A flag in the start mode: the highest bitrate is also the video's cutoff. */
+const HAS_CUTOFF = 0x20;
 /** A certificate lasts 30 days, and RTCPeerConnection refuses an expired one. */
 const MIN_CERTIFICATE_LIFETIME_MS = 60_000;
 /** The most capable decoder comes first: High decodes Main and Constrained Baseline too. */
@@ -86,7 +88,7 @@ export async function createCredentials(
   fields.setUint32(0, ageMs);
   fields.setUint16(4, (limits?.max_bitrate ?? 0) / 1000);
   fields.setUint16(6, limits?.display_size ?? 0);
-  const flags = HAS_FIELDS | (browser.decodesHighProfile ? 0 : IS_BASELINE_ONLY);
+  const flags = HAS_FIELDS | (browser.decodesHighProfile ? 0 : IS_BASELINE_ONLY) | (limits?.video_cutoff ? HAS_CUTOFF : 0);
   const header = [UFRAG_VERSION, start | flags, ...nonce, ...pass.sealed, ...browser.certificateDigest];
   const ufrag = encodeBase64([...header, ...encodeText(pass.show)]);
   const [tag, digest] = await Promise.all([

@@ -1,4 +1,4 @@
-/** Holds a player's pass, renews it, and chooses among its relays. */
+/** Holds a player's pass, and renews it. */
 
 import { StatusError, isFinalError } from "./connection.js";
 import type { Gateway, GatewayList } from "./gateways.js";
@@ -68,8 +68,6 @@ export class PassStore {
   #isStopped = false;
   /** The backoff after status 503. It starts at twice the Retry-After, and is 0 after a success. */
   #unavailableDelayMs = 0;
-  /** When each relay last failed or asked this viewer to move. */
-  #failureTimes = new Map<string, number>();
 
   constructor(
     private readonly show: string,
@@ -124,16 +122,6 @@ export class PassStore {
   discardOtherPass(gateway: Gateway): void {
     const pass = this.#pass;
     if (pass && pass.gateway !== gateway && gateway.region && pass.region !== gateway.region) this.#pass = undefined;
-  }
-
-  recordFailure(relayId: string): void {
-    this.#failureTimes.set(relayId, performance.now());
-  }
-
-  /** Returns the first relay of `pass` that has not failed, or else the one that failed longest ago. */
-  pickRelay(pass: Pass): Relay {
-    const getFailureTime = (relay: Relay) => this.#failureTimes.get(relay.id) ?? 0;
-    return pass.relays.reduce((best, relay) => (getFailureTime(relay) < getFailureTime(best) ? relay : best));
   }
 
   /** Resolves to a pass that names a relay, or to undefined if a region is full and no other has answered with one. */

@@ -108,6 +108,10 @@ export class PlaybackReporter {
     };
   }
 
+  requestReport(): void {
+    this.#reportTime = performance.now();
+  }
+
   /** Reports a change at once, but at most every LIMITS_INTERVAL_MS while the element is being resized. */
   updateLimits(measureLimits: () => RenditionLimits): void {
     const now = performance.now();

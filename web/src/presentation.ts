@@ -1,7 +1,7 @@
 /** Follows the frame on screen, and dates it on the relay's clock. */
 
 import { requestFrameCallback } from "./compatibility.js";
-import { DeadlineController } from "./deadline-controller.js";
+import { DeadlineController, findMedian } from "./deadline-controller.js";
 import type { FrameMessages } from "./frame-reader.js";
 import type { RelayClock } from "./relay-clock.js";
 
@@ -9,6 +9,11 @@ import type { RelayClock } from "./relay-clock.js";
 const TICKS_PER_MS = 90;
 /** A browser lowers its buffers by 40 to 60 ms a second, so a new session reaches a deadline that falls this much sooner. */
 const MIN_LARGE_FALL_MS = 200;
+/** A follower goes by the median of this many frames, unless that is within DEADLINE_TOLERANCE_MS of the deadline. */
+const RECENT_FRAME_COUNT = 15;
+const DEADLINE_TOLERANCE_MS = 25;
+/** The least transit time rises by this much per frame, so that it follows a longer path within a minute. */
+const BASE_TRANSIT_RISE_MS = 0.1;
 
 interface PresentedFrame {
   peerIndex: number;
@@ -24,6 +29,9 @@ export class Presentation {
   targetDelayMs = 0;
   #controller?: DeadlineController;
   #peerIndex = -1;
+  /** The latest frames' times from their capture to the screen, and to their arrival. */
+  readonly #recentFrames: { delayMs: number; transitTimeMs: number }[] = [];
+  #baseTransitTimeMs = Infinity;
   /** The presentation delay of each connection that has stated one. */
   readonly #delaysMs = new Map<number, number>();
 
@@ -69,15 +77,37 @@ export class Presentation {
     this.#delaysMs.delete(this.#peerIndex);
     this.#peerIndex = peerIndex;
     this.#controller = new DeadlineController(peer);
+    this.#baseTransitTimeMs = Infinity;
     this.#updateTarget();
+  }
+
+  /** Presents frames as long after their capture as `leader` does now. Call it regularly, instead of `handleFrame`. */
+  follow(leader: Presentation): void {
+    const deadlineMs = leader.targetDelayMs;
+    const frames = leader.#recentFrames;
+    const delayMs = findMedian(frames.map((frame) => frame.delayMs)) ?? deadlineMs;
+    const isAtDeadline = Math.abs(delayMs - deadlineMs) <= DEADLINE_TOLERANCE_MS;
+    this.#controller?.followDelay(isAtDeadline ? deadlineMs : delayMs, findMedian(frames.map((frame) => frame.transitTimeMs)));
+    this.#setTargetDelay(deadlineMs);
+  }
+
+  /** Returns how long even the fastest recent frame has waited on its way, or undefined if no frames are presented. */
+  measureQueueDelay(): number | undefined {
+    if (!this.frame || !this.reportsFrames || this.#recentFrames.length === 0) return undefined;
+    const queueDelayMs = Math.min(...this.#recentFrames.map((frame) => frame.transitTimeMs)) - this.#baseTransitTimeMs;
+    return Math.max(queueDelayMs, 0);
   }
 
   handleFrame({ peerIndex, kind, messages, delayMs }: FrameMessages): void {
     const statedDelayMs = kind === "audio" ? (messages[0]?.delay_ms ?? 0) : delayMs;
     if (statedDelayMs !== undefined) this.#delaysMs.set(peerIndex, statedDelayMs);
-    const previousMs = this.targetDelayMs;
+    this.#setTargetDelay(this.#delaysMs.get(this.#peerIndex) ?? 0);
     this.#updateTarget();
-    if (this.targetDelayMs > 0 && previousMs - this.targetDelayMs >= MIN_LARGE_FALL_MS) this.onLargeFall();
+  }
+
+  #setTargetDelay(delayMs: number): void {
+    if (delayMs > 0 && this.targetDelayMs - delayMs >= MIN_LARGE_FALL_MS) this.onLargeFall();
+    this.targetDelayMs = delayMs;
   }
 
   #recordFrame(metadata?: VideoFrameCallbackMetadata): void {
@@ -85,7 +115,11 @@ export class Presentation {
     this.frame = { peerIndex: this.#peerIndex, rtpTimestamp: metadata?.rtpTimestamp, displayTime };
     const { delayMs } = this;
     if (delayMs === undefined || !metadata?.receiveTime) return;
-    this.#controller?.addFrame(delayMs, delayMs - (displayTime - metadata.receiveTime));
+    const transitTimeMs = delayMs - (displayTime - metadata.receiveTime);
+    this.#controller?.addFrame(delayMs, transitTimeMs);
+    if (this.#recentFrames.push({ delayMs, transitTimeMs }) > RECENT_FRAME_COUNT) this.#recentFrames.shift();
+    const typicalMs = findMedian(this.#recentFrames.map((frame) => frame.transitTimeMs));
+    this.#baseTransitTimeMs = Math.min(this.#baseTransitTimeMs + BASE_TRANSIT_RISE_MS, typicalMs);
   }
 
   #updateTarget(): void {

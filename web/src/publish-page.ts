@@ -2,6 +2,7 @@ import { UnsupportedBrowserError, throwIfAborted } from "./compatibility.js";
 import { isFinalError, sendRequest } from "./connection.js";
 import { CueList } from "./cue-list.js";
 import { getElement } from "./dom.js";
+import { GuestTiles } from "./guest-tiles.js";
 import { describeError } from "./messages.js";
 import { readFragment, runPage, setActivity, setText, video } from "./page.js";
 import { Publisher, type TrackKind } from "./publisher.js";
@@ -90,10 +91,16 @@ runPage(parameters, async (options, signal) => {
   setActivity("Live", "");
   const deadKinds = new Set<TrackKind>();
   const cues = new CueList(getElement("cues"), getElement("new-cue"));
+  const tiles = new GuestTiles(getElement("guests"), (show, element) => publisher!.setParticipantVideo(show, element));
   publisher = new Publisher({
     ...options,
     stream,
     onCue: (cue) => cues.addCue(cue),
+    onParticipantsChange(participants) {
+      tiles.setGuests(participants);
+      getElement("share").hidden = participants.some(({ isHost }) => isHost); // Viewers open the host's show.
+    },
+    onParticipantVideoMissing: (show, isMissing) => tiles.setVideoMissing(show, isMissing),
     onTrackStateChange(kind, state) {
       if (state === "sending") deadKinds.delete(kind);
       else deadKinds.add(kind);

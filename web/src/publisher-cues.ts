@@ -1,9 +1,10 @@
-/** Gets a show's cues for its publisher, which receives no media, by long polling. */
+/** Gets a show's cues and participants for its publisher, whose session carries no media to it, by long polling. */
 
 import { callApp } from "./compatibility.js";
 import { type Connection, StatusError, sendRequest, sleep } from "./connection.js";
 import { type Cue, CueFilter } from "./cues.js";
 import type { CueMessage } from "./frame-reader.js";
+import type { Guest } from "./guest-group.js";
 import type { RelayClock } from "./relay-clock.js";
 
 /** A relay answers within 10 s. */
@@ -14,6 +15,10 @@ interface CueList {
   next: number;
   time_ms: number;
   cues: CueMessage[];
+  /** Only a guest has it. */
+  parent?: string;
+  /** Those of the show or of its parent. */
+  guests?: Guest[];
 }
 
 export class PublisherCues {
@@ -21,7 +26,8 @@ export class PublisherCues {
 
   constructor(
     private readonly clock: RelayClock,
-    private readonly onCue: (cue: Cue) => void,
+    private readonly onCue: ((cue: Cue) => void) | undefined,
+    private readonly onGuests: (guests: Guest[], parent?: string) => void,
   ) {
     this.#filter = new CueFilter(clock);
   }
@@ -37,6 +43,7 @@ export class PublisherCues {
         const arrivalTime = performance.now();
         nextIndex = list.next;
         this.clock.addReading({ relayTime: list.time_ms, arrivalTime, roundTripTimeMs: connection.roundTripTimeMs });
+        if (isOpen()) this.onGuests(list.guests ?? [], list.parent);
         for (const message of isOpen() ? list.cues : []) {
           // The list is in order, and may start after a cue that a message names.
           const buildCue = this.#filter.admitMessage({ ...message, after: undefined }, message.time_ms!, arrivalTime);

@@ -5,6 +5,7 @@ import { callApp } from "./compatibility.js";
 import { type Connection, StatusError } from "./connection.js";
 import type { Cue } from "./cues.js";
 import type { Gateway } from "./gateways.js";
+import { type Guest, GuestGroup } from "./guest-group.js";
 import { HostConnection } from "./host-connection.js";
 import { PublisherCues } from "./publisher-cues.js";
 import { selectEncodings, splitEncodings, updateEncoders } from "./renditions.js";
@@ -32,6 +33,12 @@ const DEFAULT_KEYFRAME_INTERVAL_MS = 1000;
 /** An admission lasts an hour, so many renewals may fail. */
 const RENEWAL_INTERVAL_MS = 60_000;
 
+/** Another publisher of the same show. */
+export interface Participant extends Guest {
+  /** True for the publisher of the parent show, which has no `subject` here. */
+  readonly isHost: boolean;
+}
+
 export interface PublisherOptions extends ClientOptions {
   /** At most one video and one audio track. The caller stops them. The publisher follows changes of its tracks. */
   stream: MediaStream;
@@ -45,11 +52,18 @@ export interface PublisherOptions extends ClientOptions {
   onTrackStateChange?: (kind: TrackKind, state: TrackState) => void;
   /** Receives each cue once, when the origin writes it into the show. Viewers fire it one playout delay later. */
   onCue?: (cue: Cue) => void;
+  /** Receives the other participants, the host first, at each change. Their sound plays by itself. See `setParticipantVideo`. */
+  onParticipantsChange?: (participants: readonly Participant[]) => void;
+  /** Receives true after 2 s without a frame in a participant's element, and false when it has one again. */
+  onParticipantVideoMissing?: (show: string, isMissing: boolean) => void;
+  /** Runs if the browser refuses to play a participant without a tap. Any tap on the page starts it. */
+  onPlaybackBlocked?: () => void;
 }
 
 export class Publisher extends Client<PublisherOptions> {
   readonly #tracks: SourceTracks;
-  readonly #cues?: PublisherCues;
+  readonly #cues: PublisherCues;
+  readonly #participants: GuestGroup<Participant>;
   #encoderTimer?: number;
   #renewalTimer?: number;
   /** The latest session that the gateway has admitted. */
@@ -63,7 +77,33 @@ export class Publisher extends Client<PublisherOptions> {
   constructor(options: PublisherOptions) {
     super(options, "whip", SILENCE_TIMEOUT_MS);
     this.#tracks = new SourceTracks(options.stream, (kind, state) => callApp(options.onTrackStateChange, kind, state));
-    if (options.onCue) this.#cues = new PublisherCues(this.clock, options.onCue);
+    this.#participants = new GuestGroup(this, this.stopSignal, {
+      gateway: options.gateway,
+      token: options.token,
+      followsSize: true,
+      onChange: options.onParticipantsChange,
+      onVideoMissing: options.onParticipantVideoMissing,
+      onPlaybackBlocked: options.onPlaybackBlocked,
+    });
+    this.#cues = new PublisherCues(this.clock, options.onCue, (guests, parent) => {
+      const others = guests.filter(({ show }) => show !== options.show).map((guest) => ({ ...guest, isHost: false }));
+      this.#participants.setList(parent ? [{ show: parent, isHost: true }, ...others] : others);
+    });
+  }
+
+  /** The latest argument of `onParticipantsChange`. */
+  get participants(): readonly Participant[] {
+    return this.#participants.list;
+  }
+
+  /** Shows the picture of the participant `show` in `video`, or nowhere. Without an element, only the sound uses the link. */
+  setParticipantVideo(show: string, video?: HTMLVideoElement | null): void {
+    this.#participants.setVideo(show, video ?? undefined);
+  }
+
+  override notifyNetworkChange(): void {
+    super.notifyNetworkChange();
+    this.#participants.notifyNetworkChange();
   }
 
   /**
@@ -88,7 +128,7 @@ export class Publisher extends Client<PublisherOptions> {
     this.#adoptionTime = performance.now();
     const renewAdmission = async (gateway: Gateway) => this.#admitted?.renewAdmission(this.buildShowUrl(gateway, "whip"));
     this.#renewalTimer ??= setInterval(() => this.gateways.send(renewAdmission).catch(() => {}), RENEWAL_INTERVAL_MS);
-    void this.#cues?.pollSession(connection);
+    void this.#cues.pollSession(connection);
     const { encodings, keyframeIntervalMs = DEFAULT_KEYFRAME_INTERVAL_MS } = this.options;
     const updatesPerGop = Math.max(1, Math.round(keyframeIntervalMs / ENCODER_UPDATE_INTERVAL_MS));
     let updateCount = 0;
@@ -129,6 +169,7 @@ export class Publisher extends Client<PublisherOptions> {
 
   protected override handlePoll(): void {
     if (this.state === "stopped") return;
+    this.#participants.update();
     const frameCount = this.state === "connected" ? this.connection?.sentFrameCount : undefined;
     void this.#updateSenders().then(() => this.state !== "stopped" && this.#tracks.updateStates(frameCount));
   }

@@ -13,7 +13,7 @@ const MAX_FIELD_VALUE = 0xffff;
 const sumLengths = (...lengths: string[]) => lengths.reduce((sum, length) => sum + (parseFloat(length) || 0), 0);
 
 export class RenditionLimiter {
-  #limits: RenditionLimits = { max_bitrate: 0, display_size: 0 };
+  #limits: RenditionLimits = { max_bitrate: 0, display_size: 0, video_cutoff: 0, reserved_bitrate: 0 };
   /** The latest size of the element that was not that of its picture. */
   #styledSize = "";
   #hasHadPicture = false;
@@ -26,15 +26,29 @@ export class RenditionLimiter {
   setMaxBitrate(bitsPerSecond: number): void {
     if (!(bitsPerSecond >= 0)) throw new RangeError(`maxBitrate is ${bitsPerSecond}, expected at least 0`);
     const kbps = bitsPerSecond === Infinity ? 0 : Math.min(Math.ceil(bitsPerSecond / 1000), MAX_FIELD_VALUE);
-    if (1000 * kbps !== this.#limits.max_bitrate) this.#limits = { ...this.#limits, max_bitrate: 1000 * kbps };
+    this.#setLimit("max_bitrate", 1000 * kbps);
+  }
+
+  /** Like `setMaxBitrate`, but the relay sends no video if no rendition fits. 0 is sound only. */
+  setStrictBitrate(bitsPerSecond: number): void {
+    this.setMaxBitrate(Math.max(bitsPerSecond, 1));
+    this.#setLimit("video_cutoff", this.#limits.max_bitrate);
+  }
+
+  setReservedBitrate(bitsPerSecond: number): void {
+    this.#setLimit("reserved_bitrate", Math.round(bitsPerSecond));
   }
 
   /** Returns the same object until a limit changes. */
   measureLimits(): RenditionLimits {
     const size = this.followsSize ? this.#measureDisplaySize() : 0;
     const previousSize = this.#limits.display_size;
-    if (Math.abs(size - previousSize) > MIN_SIZE_CHANGE * previousSize) this.#limits = { ...this.#limits, display_size: size };
+    if (Math.abs(size - previousSize) > MIN_SIZE_CHANGE * previousSize) this.#setLimit("display_size", size);
     return this.#limits;
+  }
+
+  #setLimit(name: keyof RenditionLimits, value: number): void {
+    if (value !== this.#limits[name]) this.#limits = { ...this.#limits, [name]: value };
   }
 
   /** Returns the picture's longer side in device pixels, or 0 if the element's size says nothing about it. */

@@ -39,6 +39,7 @@ export class VideoOutput {
   constructor(
     private readonly video: HTMLVideoElement,
     private readonly onPlaybackBlocked?: () => void,
+    private readonly playsSound = true,
   ) {}
 
   /** Runs when a frame goes on screen as the poster, which `requestVideoFrameCallback` does not report. */
@@ -66,10 +67,11 @@ export class VideoOutput {
     const isFirstPeer = this.#peer === undefined;
     if (isFirstPeer) this.#watchPageLifecycle();
     else if (performance.now() > this.#posterExpiry) this.#keepLastFrame();
-    const tracks = peer.getReceivers().map((receiver) => receiver.track);
+    const tracks = peer.getReceivers().map((receiver) => receiver.track).filter(({ kind }) => this.playsSound || kind === "video");
     this.#playTracks(tracks);
     this.#peer = peer;
     void this.#showEarlyFrame(peer);
+    if (!this.playsSound) return;
     // Statistics fail once the connection has closed.
     this.#startAudioWithoutVideo(peer, tracks, isFirstPeer ? AUDIO_ONLY_PACKET_COUNT : 1).catch(() => {});
   }

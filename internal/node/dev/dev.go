@@ -3,12 +3,14 @@ package dev
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync"
 	"time"
 
@@ -42,6 +44,8 @@ type environment struct {
 
 type show struct {
 	name, publisherToken, viewerToken, playerURL string
+	// guestURL is a publish page that joins the show as a guest.
+	guestURL string
 }
 
 // Run runs the cluster until ctx ends. A node that exits stays down until the status page restarts it.
@@ -112,6 +116,14 @@ func (e *environment) initializeShow(target *show, name string) (err error) {
 	if target.publisherToken, err = e.cluster.Signer.SignToken(claims); err != nil {
 		return err
 	}
+	guest := claims
+	guest.Show, guest.Subject = name+"-guest", "Guest"
+	guest.Additional = map[string]json.RawMessage{"parent": json.RawMessage(strconv.Quote(name))}
+	guestToken, err := e.cluster.Signer.SignToken(guest)
+	if err != nil {
+		return err
+	}
+	target.guestURL = gateway.BuildPublishURL(e.cluster.GetGatewayURL(), guest.Show, guestToken)
 	claims.Role = auth.RoleViewer
 	target.viewerToken, err = e.cluster.Signer.SignToken(claims)
 	target.name, target.playerURL = name, gateway.BuildPlayerURL(e.cluster.GetGatewayURL(), name, target.viewerToken)

@@ -73,6 +73,10 @@ Or from a camera:
 Play the show "live":
   %s
 
+Join the demo show, or "live", as a guest with a camera:
+  %s
+  %s
+
 HLS and a thumbnail of the demo show:
   %s
 
@@ -91,7 +95,7 @@ func (e *environment) printInstructions() error {
 	fmt.Fprintf(&text, instructionsFormat, gatewayURL, e.StateDirectory, e.demo.playerURL, e.live.publisherToken, e.getWHIPURL(e.live),
 		e.describeIngest(), gateway.BuildPublishURL(gatewayURL, e.live.name, e.live.publisherToken)+
 			"&viewer_token="+e.live.viewerToken,
-		e.live.playerURL, e.describeEgress(), e.statusURL)
+		e.live.playerURL, e.demo.guestURL, e.live.guestURL, e.describeEgress(), e.statusURL)
 	_, err := text.WriteTo(e.Output)
 	return err
 }

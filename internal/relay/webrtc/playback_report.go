@@ -9,6 +9,7 @@ import (
 	"github.com/liverelay/liverelay/internal/relay/sessionlog"
 	"github.com/liverelay/liverelay/internal/relay/shard"
 	"github.com/liverelay/liverelay/internal/webrtc/peer"
+	"github.com/liverelay/liverelay/internal/webrtc/rtpmedia"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
@@ -54,8 +55,17 @@ func (s *session) recordPlayerAge(age time.Duration) {
 	}
 }
 
-func (s *Server) reportPlayback(ctx context.Context, request signaling.ReportRequest) (struct{}, error) {
-	return struct{}{}, s.callWithReport(ctx, request, func(time.Time, *session) {})
+func (s *Server) reportPlayback(ctx context.Context, request signaling.ReportRequest) (rtpmedia.Bitrates, error) {
+	var bitrates rtpmedia.Bitrates
+	err := s.callWithReport(ctx, request, func(_ time.Time, session *session) {
+		if session.sender != nil {
+			bitrates = session.sender.MeasureBitrates()
+		}
+	})
+	if err != nil { // The function may still be running.
+		return rtpmedia.Bitrates{}, err
+	}
+	return bitrates, nil
 }
 
 func (s *session) awaitFinalReport(now time.Time) {

@@ -15,6 +15,8 @@ const (
 	minCoveredPercent = 90
 	// sizeCheckInterval is how soon a viewer follows a change of the renditions' sizes.
 	sizeCheckInterval = time.Second
+	// Video that is being sent may exceed the cutoff by 1/cutoffToleranceDivisor, because its bitrate varies.
+	cutoffToleranceDivisor = 4
 )
 
 // RenditionLimits is what a viewer's app asks for. 0 is no limit.
@@ -24,6 +26,10 @@ type RenditionLimits struct {
 	// DisplaySize is the picture's longer side on the screen, in pixels. The viewer gets at most the smallest rendition
 	// that covers it.
 	DisplaySize uint16 `json:"display_size"`
+	// VideoCutoff, in bits per second, withholds all video while even the lowest rendition exceeds it.
+	VideoCutoff uint32 `json:"video_cutoff"`
+	// ReservedBitrate is the part of the link that the viewer's other sessions need.
+	ReservedBitrate uint32 `json:"reserved_bitrate"`
 }
 
 // renditionLimiter converts RenditionLimits to a bitrate.
@@ -39,6 +45,44 @@ func (s *Sender) SetRenditionLimits(limits RenditionLimits) {
 	if limits != s.cursor.limiter.RenditionLimits {
 		s.cursor.limiter = renditionLimiter{RenditionLimits: limits}
 	}
+}
+
+// Bitrates lets a player divide its link between sessions. Both values are in bits per second.
+type Bitrates struct {
+	// Link is the estimated capacity, or 0 while no video measures it.
+	Link int
+	// Lowest is that of the lowest rendition, or 0 without video.
+	Lowest int
+}
+
+// MeasureBitrates returns the current values.
+func (s *Sender) MeasureBitrates() Bitrates {
+	bitrates := Bitrates{Lowest: s.cursor.estimateLowestBitrate()}
+	if s.cursor.last != nil && s.congestion.hasFeedback && bitrates.Lowest > 0 {
+		bitrates.Link = int(8 * s.congestion.getCapacity())
+	}
+	return bitrates
+}
+
+func (c *videoCursor) estimateLowestBitrate() int {
+	lowest, ok := congestion.PickDecodableRendition(c.stream, 0, c.isBaselineOnly)
+	if !ok {
+		return 0
+	}
+	return congestion.EstimateBitrate(c.stream, lowest)
+}
+
+// applyVideoCutoff reports whether the video is withheld. It then continues at the cached keyframe.
+func (s *Sender) applyVideoCutoff() bool {
+	cutoff := int(s.cursor.limiter.VideoCutoff)
+	if s.cursor.last != nil {
+		cutoff += cutoff / cutoffToleranceDivisor
+	}
+	if cutoff == 0 || s.cursor.estimateLowestBitrate() <= cutoff {
+		return false
+	}
+	s.resetVideo()
+	return true
 }
 
 // SetBaselineOnly keeps the viewer on the show's Baseline renditions, if it has any.

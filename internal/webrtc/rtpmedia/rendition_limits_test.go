@@ -54,3 +54,41 @@ func TestViewerGetsTheSmallestRenditionThatCoversItsDisplay(t *testing.T) {
 		}
 	}
 }
+
+func TestVideoCutoffLeavesOnlySound(t *testing.T) {
+	s := newSimulation(t, standardShow, lowRendition)
+	s.runFor(5 * time.Second)
+	s.joinViewer(newTestParameters(), cleanLink, 1)
+	for _, cutoff := range []uint32{1_000_000, 1000, 1_000_000, 1000} {
+		s.sender.SetRenditionLimits(RenditionLimits{MaxBitrate: cutoff, VideoCutoff: cutoff})
+		s.runFor(3 * time.Second)
+		frameCount, audioCount := len(s.verifyVideo()), s.sender.audio.packetCount
+		s.runFor(10 * time.Second)
+		bitrates, expectedCount := s.sender.MeasureBitrates(), 0
+		if bitrates.Lowest <= int(cutoff) {
+			expectedCount = 300
+		}
+		requireBetween(t, "video frames", len(s.verifyVideo())-frameCount, expectedCount*99/100, expectedCount*101/100)
+		requireBetween(t, "audio packets", int(s.sender.audio.packetCount-audioCount), 498, 502)
+		requireBetween(t, "the lowest bitrate", bitrates.Lowest, 100_000, 1_000_000)
+		if hasEstimate := bitrates.Link > 0; hasEstimate != (expectedCount > 0) {
+			t.Errorf("cutoff %d: bitrates = %+v, expected a link's estimate only with video", cutoff, bitrates)
+		}
+	}
+}
+
+func TestReservedBitrateLowersTheRendition(t *testing.T) {
+	s := newSimulation(t, standardShow, lowRendition)
+	s.runFor(5 * time.Second)
+	s.joinViewer(newTestParameters(), cleanLink, 1)
+	for _, phase := range []struct {
+		reservedBitrate uint32
+		expectedShow    string
+	}{{90_000, "high"}, {1_000_000_000, "low"}, {0, "high"}} {
+		s.sender.SetRenditionLimits(RenditionLimits{ReservedBitrate: phase.reservedBitrate})
+		s.runFor(20 * time.Second)
+		if frames := s.verifyVideo(); frames[len(frames)-1].info.Show != phase.expectedShow {
+			t.Errorf("%+v: the rendition is %s", phase, frames[len(frames)-1].info.Show)
+		}
+	}
+}

@@ -59,6 +59,9 @@ func (s *Sender) writeVideo(now time.Duration, writer transport.PacketWriter) ti
 
 // startNextFrame returns now if it has started a frame, and otherwise when the next one is due.
 func (s *Sender) startNextFrame(now time.Duration) time.Duration {
+	if s.applyVideoCutoff() {
+		return noDeadline
+	}
 	if s.cursor.last == nil {
 		s.updateStreamRate()
 	} else if s.congestion.getFeedbackSilence(now) > congestion.MaxReportInterval || 8*s.congestion.getCapacity()*congestion.UpgradeShare > float64(s.stream.GetBitrate(s.cursor.last.Track)) {
@@ -66,7 +69,8 @@ func (s *Sender) startNextFrame(now time.Duration) time.Duration {
 		// in a show without audio only video packets reveal that it is back.
 		s.cursor.minLag = noDeadline
 	}
-	frame, dueTime := s.cursor.pickFrame(now, s.congestion.path.RTT(), int(8*s.congestion.getCapacity())-s.stream.GetBitrate(media.AudioTrack))
+	otherBitrate := s.stream.GetBitrate(media.AudioTrack) + int(s.cursor.limiter.ReservedBitrate)
+	frame, dueTime := s.cursor.pickFrame(now, s.congestion.path.RTT(), int(8*s.congestion.getCapacity())-otherBitrate)
 	if frame == nil || s.cursor.suspendVideo(frame) {
 		return noDeadline
 	}
@@ -141,9 +145,13 @@ func (s *Sender) needsProbe(now time.Duration) bool {
 // repairs reach back. It would otherwise stay frozen until the host's next keyframe.
 func (s *Sender) restartAfterOutage(now time.Duration) {
 	if !s.timeline.isFixed && s.congestion.getFeedbackSilence(now) > repairTimeout {
-		s.cursor.last, s.payloads, s.payloadIndex, s.repairs = nil, nil, 0, repairQueue{}
+		s.resetVideo()
 		s.congestion.resetPath()
 	}
+}
+
+func (s *Sender) resetVideo() {
+	s.cursor.last, s.payloads, s.payloadIndex, s.repairs = nil, nil, 0, repairQueue{}
 }
 
 func (s *Sender) updateStreamRate() {

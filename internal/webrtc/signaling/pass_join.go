@@ -40,6 +40,8 @@ const (
 	startHasFields StartMode = 0x80
 	// startIsBaselineOnly is a flag for a browser whose decoder may lack the High profile.
 	startIsBaselineOnly StartMode = 0x40
+	// startHasCutoff is a flag that makes the highest bitrate the video's cutoff too.
+	startHasCutoff StartMode = 0x20
 )
 
 // PassJoinHeader is the part of a PassJoin that has a fixed size, in wire order.
@@ -53,7 +55,7 @@ type PassJoinHeader struct {
 
 // GetStartMode returns Start without its flags.
 func (h *PassJoinHeader) GetStartMode() StartMode {
-	return h.Start &^ (startHasFields | startIsBaselineOnly)
+	return h.Start &^ (startHasFields | startIsBaselineOnly | startHasCutoff)
 }
 
 // IsBaselineOnly reports whether the browser's decoder may lack the High profile.
@@ -71,6 +73,9 @@ func (h *PassJoinHeader) GetPriorAge() time.Duration {
 func (h *PassJoinHeader) GetLimits() (limits rtpmedia.RenditionLimits) {
 	if h.Start&startHasFields != 0 {
 		limits.MaxBitrate, limits.DisplaySize = 1000*uint32(binary.BigEndian.Uint16(h.Nonce[4:])), binary.BigEndian.Uint16(h.Nonce[6:])
+	}
+	if h.Start&startHasCutoff != 0 {
+		limits.VideoCutoff = limits.MaxBitrate
 	}
 	return limits
 }

@@ -29,6 +29,7 @@ export declare abstract class Client<Options extends ClientOptions> {
     protected readonly options: Options;
     private readonly protocol;
     private readonly silenceTimeoutMs;
+    private readonly owner?;
     /** Aborts at `stop`. */
     protected readonly stopSignal: AbortSignal;
     protected readonly gateways: GatewayList;
@@ -36,8 +37,11 @@ export declare abstract class Client<Options extends ClientOptions> {
     /** The latest session that connected or timed out. The next offer avoids its relay. */
     protected previousSession: string;
     protected connection?: Connection;
-    /** An idle relay sends a keepalive every 100 ms, so `silenceTimeoutMs` without input means a fault. */
-    protected constructor(options: Options, protocol: "whip" | "whep", silenceTimeoutMs: number);
+    /**
+     * An idle relay sends a keepalive every 100 ms, so `silenceTimeoutMs` without input means a fault. A client with an
+     * `owner` uses that one's tokens, gateways and clock, and leaves the browser's network events to it.
+     */
+    protected constructor(options: Options, protocol: "whip" | "whep", silenceTimeoutMs: number, owner?: Client<ClientOptions> | undefined);
     /** Returns a connected session, or rejects. It closes the session if `signal` aborts first. */
     protected abstract openConnection(signal: AbortSignal): Promise<Connection>;
     /** Adds the transceivers of a new session. */

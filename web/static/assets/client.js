@@ -45,19 +45,23 @@ const LOST_GATEWAY_SILENCE_MS = 600;
 const REGION_ICE_TIMEOUT_COUNT = 2;
 const increaseDelay = (delayMs) => Math.min(Math.max(2 * delayMs, MIN_RETRY_DELAY_MS), MAX_RETRY_DELAY_MS);
 export class Client {
-    /** An idle relay sends a keepalive every 100 ms, so `silenceTimeoutMs` without input means a fault. */
-    constructor(options, protocol, silenceTimeoutMs) {
+    /**
+     * An idle relay sends a keepalive every 100 ms, so `silenceTimeoutMs` without input means a fault. A client with an
+     * `owner` uses that one's tokens, gateways and clock, and leaves the browser's network events to it.
+     */
+    constructor(options, protocol, silenceTimeoutMs, owner) {
+        var _a, _b;
         _Client_instances.add(this);
         this.options = options;
         this.protocol = protocol;
         this.silenceTimeoutMs = silenceTimeoutMs;
+        this.owner = owner;
         _Client_tokens.set(this, void 0);
         _Client_state.set(this, "idle");
         _Client_hasReportedError.set(this, false);
         _Client_lifetime.set(this, new AbortController());
         /** Aborts at `stop`. */
         this.stopSignal = __classPrivateFieldGet(this, _Client_lifetime, "f").signal;
-        this.clock = new RelayClock();
         /** Set while a new connection is being made. */
         _Client_attempt.set(this, void 0);
         _Client_restartTime.set(this, -Infinity);
@@ -73,8 +77,9 @@ export class Client {
         this.previousSession = "";
         /** The sessions that have failed before previousSession, latest first. A gateway ranks a host's origins in a fixed order. */
         _Client_earlierFailures.set(this, []);
-        __classPrivateFieldSet(this, _Client_tokens, new TokenSource(options), "f");
-        this.gateways = new GatewayList(options.gateway);
+        __classPrivateFieldSet(this, _Client_tokens, owner ? __classPrivateFieldGet(owner, _Client_tokens, "f") : new TokenSource(options), "f");
+        this.gateways = (_a = owner === null || owner === void 0 ? void 0 : owner.gateways) !== null && _a !== void 0 ? _a : new GatewayList(options.gateway);
+        this.clock = (_b = owner === null || owner === void 0 ? void 0 : owner.clock) !== null && _b !== void 0 ? _b : new RelayClock();
     }
     /** Reports whether `peer` has all that `addTransceivers` would add now. Otherwise a new session replaces its own. */
     hasAllTransceivers(_peer) {
@@ -118,8 +123,10 @@ export class Client {
                 this.notifyNetworkChange();
             networkType = network === null || network === void 0 ? void 0 : network.type;
         };
-        addListener(network, "change", signal, handleChange);
-        addListener(window, "online", signal, () => this.notifyNetworkChange());
+        if (!this.owner) {
+            addListener(network, "change", signal, handleChange);
+            addListener(window, "online", signal, () => this.notifyNetworkChange());
+        }
         addListener(window, "pagehide", signal, (event) => __classPrivateFieldGet(this, _Client_instances, "m", _Client_handlePageHide).call(this, event));
         addListener(window, "pageshow", signal, (event) => event.persisted && __classPrivateFieldGet(this, _Client_instances, "m", _Client_restartAttempt).call(this));
         __classPrivateFieldGet(this, _Client_instances, "m", _Client_setState).call(this, "connecting");
@@ -363,9 +370,9 @@ async function _Client_deletePrevious(previous) {
     for (; !__classPrivateFieldGet(this, _Client_lifetime, "f").signal.aborted; await sleep(POLL_INTERVAL_MS)) {
         const connection = this.connection;
         const silenceMs = (_a = (await (connection === null || connection === void 0 ? void 0 : connection.measureSilence()))) !== null && _a !== void 0 ? _a : 0;
-        if (connection === null || connection === void 0 ? void 0 : connection.clockReading)
+        if ((connection === null || connection === void 0 ? void 0 : connection.clockReading) && !this.owner)
             this.clock.addReading(connection.clockReading);
-        if (connection && performance.now() - __classPrivateFieldGet(this, _Client_connectTime, "f") > SENDER_REPORT_TIMEOUT_MS) {
+        if (connection && !this.owner && performance.now() - __classPrivateFieldGet(this, _Client_connectTime, "f") > SENDER_REPORT_TIMEOUT_MS) {
             this.clock.refresh(connection.gateway.buildUrl("time")).catch(() => { }); // A later poll asks again.
         }
         this.handlePoll();

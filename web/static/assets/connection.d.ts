@@ -23,6 +23,15 @@ export interface Resource {
 export interface RenditionLimits {
     max_bitrate: number;
     display_size: number;
+    /** The relay sends no video while even the lowest rendition exceeds this. */
+    video_cutoff: number;
+    /** The part of the link that other sessions need. */
+    reserved_bitrate: number;
+}
+/** The bitrate of the whole link as a relay has measured it, and the `performance.now()` of that. */
+export interface LinkEstimate {
+    bitrate: number;
+    time: number;
 }
 /** A player's totals for one session. docs/whip-whep.md describes the fields. */
 export interface PlaybackReport {
@@ -48,6 +57,14 @@ export declare abstract class Connection {
     videoPacketCount: number;
     sentFrameCount: number;
     roundTripTimeMs: number;
+    /** Received bytes, with RTP headers. */
+    readonly byteCounts: {
+        audio: number;
+        video: number;
+    };
+    /** From the answers to reports. The second is 0 while the show has no video. */
+    linkEstimate?: LinkEstimate;
+    lowestVideoBitrate?: number;
     /** The relay's latest sender report. */
     clockReading?: ClockReading;
     /** Returns the session's report, and a function to call once the relay has it. */

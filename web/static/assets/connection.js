@@ -10,12 +10,14 @@ var __classPrivateFieldSet = (this && this.__classPrivateFieldSet) || function (
     if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot write private member to an object whose class did not declare it");
     return (kind === "a" ? f.call(receiver, value) : f ? f.value = value : state.set(receiver, value)), value;
 };
-var _Connection_isClosed, _Connection_receivedBytes, _Connection_lastInputTime;
+var _Connection_instances, _Connection_isClosed, _Connection_receivedBytes, _Connection_lastInputTime, _Connection_readBitrates;
 import { UnsupportedBrowserError, fetchWithTimeout, requireWebRtc } from "./compatibility.js";
 const REQUEST_TIMEOUT_MS = 5000;
 const MOVE_DURATION_MS = 10000;
 /** A draining relay adds this CSRC, "MOVE" in ASCII, to its packets. */
 const MOVE_CSRC = 0x4d4f5645;
+/** The answer to a report has it. docs/whip-whep.md describes it. */
+const BITRATES_HEADER = "Liverelay-Bitrates";
 /** An HTTP response whose status is not 2xx. */
 export class StatusError extends Error {
     constructor(status, message, retryAfterMs = 0) {
@@ -54,6 +56,7 @@ export function enableStereo({ type, sdp = "" }) {
 }
 export class Connection {
     constructor(configuration) {
+        _Connection_instances.add(this);
         /** Set once the network has changed under a connection that cannot follow it. */
         this.isOnPreviousNetwork = false;
         /** From this time on, for MOVE_DURATION_MS, the client tries to replace the session while it plays. */
@@ -63,6 +66,8 @@ export class Connection {
         this.videoPacketCount = 0;
         this.sentFrameCount = 0;
         this.roundTripTimeMs = 0;
+        /** Received bytes, with RTP headers. */
+        this.byteCounts = { audio: 0, video: 0 };
         /** True once a DELETE has got an answer from the relay, or from a gateway that no longer knows the relay. */
         this.isDeleted = false;
         _Connection_isClosed.set(this, false);
@@ -96,7 +101,7 @@ export class Connection {
     }
     /** Returns the time since a call last saw new input, or feedback to a publisher's media, in milliseconds. */
     async measureSilence() {
-        var _a, _b, _c;
+        var _a, _b, _c, _d;
         const sampleTime = performance.now();
         let receivedBytes = 0;
         let sentFrameCount = 0;
@@ -110,8 +115,10 @@ export class Connection {
                 this.decodedFrameCount = report.framesDecoded;
             if (report.type === "inbound-rtp" && report.kind === "video")
                 this.videoPacketCount = report.packetsReceived;
+            if (report.type === "inbound-rtp")
+                this.byteCounts[report.kind] = report.bytesReceived + ((_c = report.headerBytesReceived) !== null && _c !== void 0 ? _c : 0);
             if (report.type === "outbound-rtp")
-                sentFrameCount += (_c = report.framesEncoded) !== null && _c !== void 0 ? _c : 0;
+                sentFrameCount += (_d = report.framesEncoded) !== null && _d !== void 0 ? _d : 0;
         }
         this.sentFrameCount = sentFrameCount;
         const current = reports.find(({ type }) => type === "peer-connection");
@@ -153,7 +160,7 @@ export class Connection {
         const { report, confirm } = (_c = (_a = this.prepareReport) === null || _a === void 0 ? void 0 : _a.call(this)) !== null && _c !== void 0 ? _c : {};
         try {
             const headers = report && { "Content-Type": "application/json" };
-            await sendRequest(method, this.resource, headers, JSON.stringify(report));
+            __classPrivateFieldGet(this, _Connection_instances, "m", _Connection_readBitrates).call(this, await sendRequest(method, this.resource, headers, JSON.stringify(report)));
             confirm === null || confirm === void 0 ? void 0 : confirm();
             this.isDeleted || (this.isDeleted = method === "DELETE");
         }
@@ -170,4 +177,11 @@ export class Connection {
         return undefined;
     }
 }
-_Connection_isClosed = new WeakMap(), _Connection_receivedBytes = new WeakMap(), _Connection_lastInputTime = new WeakMap();
+_Connection_isClosed = new WeakMap(), _Connection_receivedBytes = new WeakMap(), _Connection_lastInputTime = new WeakMap(), _Connection_instances = new WeakSet(), _Connection_readBitrates = function _Connection_readBitrates(response) {
+    var _a, _b;
+    var _c;
+    const [, link, lowest] = (_c = (_b = (_a = response.headers.get(BITRATES_HEADER)) === null || _a === void 0 ? void 0 : _a.match(/^link=(\d+), lowest=(\d+)/)) === null || _b === void 0 ? void 0 : _b.map(Number)) !== null && _c !== void 0 ? _c : [];
+    if (link > 0)
+        this.linkEstimate = { bitrate: link, time: performance.now() };
+    this.lowestVideoBitrate = lowest;
+};

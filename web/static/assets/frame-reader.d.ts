@@ -1,4 +1,5 @@
 /** Reads the messages that a show's origin writes into its encoded video and audio. See internal/media/cue. */
+import type { Guest } from "./guest-group.js";
 export interface CueMessage {
     id: string;
     key?: string;
@@ -11,7 +12,12 @@ export interface CueMessage {
     after?: string;
     delay_ms?: number;
 }
-/** A frame that has cues, or changes the presentation delay. */
+export interface GuestList {
+    /** Rises with each change. */
+    revision: number;
+    guests: Guest[];
+}
+/** A frame that has cues or a guest list, or changes the presentation delay. */
 export interface FrameMessages {
     /** Identifies the connection that has delivered the frame. */
     peerIndex: number;
@@ -20,6 +26,7 @@ export interface FrameMessages {
     messages: CueMessage[];
     /** The presentation delay, if it differs from that of the connection's previous video frame. It starts at 0. */
     delayMs?: number;
+    guestList?: GuestList;
 }
 export declare class FrameReader {
     #private;

@@ -15,6 +15,8 @@ var _FrameReader_worker, _FrameReader_usesEncodedStreams, _FrameReader_peerIndex
 function readFrames({ readable, writable }, { peerIndex, kind }, post) {
     const cueMarker = "liverelay-cues-1";
     const delayMarker = "liverelay-time-1";
+    // No cue's data can match, because the marker would end in a string, and `revision` follow that string at once.
+    const guestListPattern = /liverelay-gsts-1(\{"revision":\d+,"guests":\[(?:"(?:[^"\\]|\\.)*"|[^"\]])*\]\})/;
     const decoder = new TextDecoder();
     // A keyframe without a delay means 0. Chromium also delivers a keyframe whose first packets are lost, without its SPS.
     const listSeiPayloads = (data) => {
@@ -39,10 +41,15 @@ function readFrames({ readable, writable }, { peerIndex, kind }, post) {
         }
         return payloads;
     };
-    // The padding of an Opus packet ends with the JSON array. With RED, the previous packet comes first.
+    // The padding of an Opus packet ends with the cues' "}]" or the guest list's "]}". With RED, the previous packet comes first.
     const listPaddings = (data) => {
-        const text = data[data.length - 1] === 0x5d && data[data.length - 2] === 0x7d ? decoder.decode(data) : "";
-        const paddings = [];
+        var _a;
+        var _b;
+        const ending = (data[data.length - 2] << 8) | data[data.length - 1];
+        if (ending !== 0x7d5d && ending !== 0x5d7d)
+            return [];
+        const text = decoder.decode(data);
+        const paddings = [(_b = (_a = text.match(guestListPattern)) === null || _a === void 0 ? void 0 : _a[0]) !== null && _b !== void 0 ? _b : ""];
         for (let index = text.indexOf(cueMarker); index >= 0; index = text.indexOf(cueMarker, index + 1))
             paddings.push(text.slice(index));
         return paddings;
@@ -60,6 +67,15 @@ function readFrames({ readable, writable }, { peerIndex, kind }, post) {
         }
         return [];
     };
+    const parseGuestList = (payloads) => {
+        const json = payloads.map((payload) => { var _a; return (_a = payload.match(guestListPattern)) === null || _a === void 0 ? void 0 : _a[1]; }).find(Boolean);
+        try {
+            return json && JSON.parse(json);
+        }
+        catch {
+            return undefined; // An exception would end the stream.
+        }
+    };
     let previousDelayMs = 0;
     const transform = (frame, controller) => {
         var _a;
@@ -68,9 +84,10 @@ function readFrames({ readable, writable }, { peerIndex, kind }, post) {
         const delayText = (_a = payloads.filter((payload) => payload.startsWith(delayMarker)).pop()) === null || _a === void 0 ? void 0 : _a.slice(delayMarker.length);
         const delayMs = delayText ? Number(delayText) : previousDelayMs;
         const messages = parseMessages(payloads);
-        if (messages.length > 0 || delayMs !== previousDelayMs) {
+        const guestList = parseGuestList(payloads);
+        if (messages.length > 0 || guestList || delayMs !== previousDelayMs) {
             const rtpTimestamp = (_b = frame.getMetadata().rtpTimestamp) !== null && _b !== void 0 ? _b : frame.timestamp;
-            post(JSON.stringify({ peerIndex, kind, rtpTimestamp, messages, delayMs: delayMs === previousDelayMs ? undefined : delayMs }));
+            post(JSON.stringify({ peerIndex, kind, rtpTimestamp, messages, guestList, delayMs: delayMs === previousDelayMs ? undefined : delayMs }));
         }
         previousDelayMs = delayMs;
         controller.enqueue(frame);

@@ -16,6 +16,9 @@ const GATEWAY_MESSAGES = [
     [/revoked/, "This link has been withdrawn. Ask for a new one."],
     [/session.limit/, "This account is watching on too many devices. Close one, and try again."],
     [/later host/, "A later host has taken over this show. Stop that one before you go live here."],
+    [/guests, which is the limit/, "This show already has four guests. Try again when one has left."],
+    [/guest cannot have guests|cannot be a guest/, "A guest cannot have guests of their own. Ask for a new link."],
+    [/guest_left/, "This guest has left the show."],
     [/has room/, "The video servers are full. Trying again…"],
     [/HTTP 5\d\d/, "The video servers do not answer. Trying again…"],
 ];

@@ -6,6 +6,8 @@ const NONCE_SIZE = 12;
 const HAS_FIELDS = 0x80;
 /** A flag in the start mode: the decoder may lack the High profile. */
 const IS_BASELINE_ONLY = 0x40;
+/** A flag in the start mode: the highest bitrate is also the video's cutoff. */
+const HAS_CUTOFF = 0x20;
 /** A certificate lasts 30 days, and RTCPeerConnection refuses an expired one. */
 const MIN_CERTIFICATE_LIFETIME_MS = 60000;
 /** The most capable decoder comes first: High decodes Main and Constrained Baseline too. */
@@ -56,7 +58,7 @@ export async function createCredentials(pass, browser, start, ageMs = 0, limits)
     fields.setUint32(0, ageMs);
     fields.setUint16(4, ((_a = limits === null || limits === void 0 ? void 0 : limits.max_bitrate) !== null && _a !== void 0 ? _a : 0) / 1000);
     fields.setUint16(6, (_b = limits === null || limits === void 0 ? void 0 : limits.display_size) !== null && _b !== void 0 ? _b : 0);
-    const flags = HAS_FIELDS | (browser.decodesHighProfile ? 0 : IS_BASELINE_ONLY);
+    const flags = HAS_FIELDS | (browser.decodesHighProfile ? 0 : IS_BASELINE_ONLY) | ((limits === null || limits === void 0 ? void 0 : limits.video_cutoff) ? HAS_CUTOFF : 0);
     const header = [UFRAG_VERSION, start | flags, ...nonce, ...pass.sealed, ...browser.certificateDigest];
     const ufrag = encodeBase64([...header, ...encodeText(pass.show)]);
     const [tag, digest] = await Promise.all([

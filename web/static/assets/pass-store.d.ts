@@ -1,4 +1,4 @@
-/** Holds a player's pass, renews it, and chooses among its relays. */
+/** Holds a player's pass, and renews it. */
 import type { Gateway, GatewayList } from "./gateways.js";
 /** A gateway's answer to `POST /v1/shows/{show}/passes`. */
 export interface PassDocument {
@@ -51,7 +51,4 @@ export declare class PassStore {
     stopRenewal(): void;
     /** Drops the pass if its region is not that of the session's `gateway`, and so has failed or is full. */
     discardOtherPass(gateway: Gateway): void;
-    recordFailure(relayId: string): void;
-    /** Returns the first relay of `pass` that has not failed, or else the one that failed longest ago. */
-    pickRelay(pass: Pass): Relay;
 }

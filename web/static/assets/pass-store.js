@@ -1,4 +1,4 @@
-/** Holds a player's pass, renews it, and chooses among its relays. */
+/** Holds a player's pass, and renews it. */
 var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (receiver, state, kind, f) {
     if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a getter");
     if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot read private member from an object whose class did not declare it");
@@ -10,7 +10,7 @@ var __classPrivateFieldSet = (this && this.__classPrivateFieldSet) || function (
     if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot write private member to an object whose class did not declare it");
     return (kind === "a" ? f.call(receiver, value) : f ? f.value = value : state.set(receiver, value)), value;
 };
-var _PassStore_instances, _PassStore_pass, _PassStore_renewalTimer, _PassStore_isStopped, _PassStore_unavailableDelayMs, _PassStore_failureTimes, _PassStore_requestPass, _PassStore_computeRenewalDelay;
+var _PassStore_instances, _PassStore_pass, _PassStore_renewalTimer, _PassStore_isStopped, _PassStore_unavailableDelayMs, _PassStore_requestPass, _PassStore_computeRenewalDelay;
 import { StatusError, isFinalError } from "./connection.js";
 /** A pass is renewed at half of its lifetime, and this often at least, so that its relays are current. */
 const MAX_RENEWAL_DELAY_MS = 280000;
@@ -50,8 +50,6 @@ export class PassStore {
         _PassStore_isStopped.set(this, false);
         /** The backoff after status 503. It starts at twice the Retry-After, and is 0 after a success. */
         _PassStore_unavailableDelayMs.set(this, 0);
-        /** When each relay last failed or asked this viewer to move. */
-        _PassStore_failureTimes.set(this, new Map());
     }
     /** The pass, unless it has expired or names no relay. */
     get pass() {
@@ -101,16 +99,8 @@ export class PassStore {
         if (pass && pass.gateway !== gateway && gateway.region && pass.region !== gateway.region)
             __classPrivateFieldSet(this, _PassStore_pass, undefined, "f");
     }
-    recordFailure(relayId) {
-        __classPrivateFieldGet(this, _PassStore_failureTimes, "f").set(relayId, performance.now());
-    }
-    /** Returns the first relay of `pass` that has not failed, or else the one that failed longest ago. */
-    pickRelay(pass) {
-        const getFailureTime = (relay) => { var _a; return (_a = __classPrivateFieldGet(this, _PassStore_failureTimes, "f").get(relay.id)) !== null && _a !== void 0 ? _a : 0; };
-        return pass.relays.reduce((best, relay) => (getFailureTime(relay) < getFailureTime(best) ? relay : best));
-    }
 }
-_PassStore_pass = new WeakMap(), _PassStore_renewalTimer = new WeakMap(), _PassStore_isStopped = new WeakMap(), _PassStore_unavailableDelayMs = new WeakMap(), _PassStore_failureTimes = new WeakMap(), _PassStore_instances = new WeakSet(), _PassStore_requestPass = 
+_PassStore_pass = new WeakMap(), _PassStore_renewalTimer = new WeakMap(), _PassStore_isStopped = new WeakMap(), _PassStore_unavailableDelayMs = new WeakMap(), _PassStore_instances = new WeakSet(), _PassStore_requestPass = 
 /** Resolves to a pass that names a relay, or to undefined if a region is full and no other has answered with one. */
 async function _PassStore_requestPass() {
     const sendRequest = await this.prepareRequest();

@@ -14,6 +14,7 @@ export declare class PlaybackReporter {
     recordJoinAttempt(): void;
     /** Sends all further reports to the relay of `connection`. */
     attachConnection(connection: Connection): void;
+    requestReport(): void;
     /** Reports a change at once, but at most every LIMITS_INTERVAL_MS while the element is being resized. */
     updateLimits(measureLimits: () => RenditionLimits): void;
     /** Runs after each poll of the connection's statistics, and at the same rate while there is no connection. */

@@ -114,6 +114,9 @@ export class PlaybackReporter {
             return { report, confirm };
         };
     }
+    requestReport() {
+        __classPrivateFieldSet(this, _PlaybackReporter_reportTime, performance.now(), "f");
+    }
     /** Reports a change at once, but at most every LIMITS_INTERVAL_MS while the element is being resized. */
     updateLimits(measureLimits) {
         const now = performance.now();

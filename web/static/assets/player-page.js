@@ -1,5 +1,6 @@
 import { CueList } from "./cue-list.js";
 import { getElement } from "./dom.js";
+import { GuestTiles } from "./guest-tiles.js";
 import { showMessagesInFullScreen } from "./message-overlay.js";
 import { STATISTICS_INTERVAL_MS, readFragment, runPage, setActivity, setText, video } from "./page.js";
 import { Player } from "./player.js";
@@ -46,11 +47,14 @@ const form = runPage(readFragment(), async (options) => {
             setActivity(...(showState === "ended" && !hasSeenShow ? NOT_LIVE_ACTIVITY : ACTIVITIES[showState]));
     };
     const cues = new CueList(getElement("cues"), getElement("new-cue"));
+    const tiles = new GuestTiles(getElement("guests"), (show, element) => player.setGuestVideo(show, element));
     player = new Player({
         ...options,
         video,
         onPlaybackBlocked,
         onCue: (cue) => cues.addCue(cue),
+        onGuestsChange: (guests) => tiles.setGuests(guests),
+        onGuestVideoMissing: (show, isMissing) => tiles.setVideoMissing(show, isMissing),
         onCuesUnsupported: () => setText("cue-support", "This browser cannot show the host's offers and messages. Update it, or use another."),
         onStateChange(state, error) {
             var _a;

@@ -1,14 +1,16 @@
 /** The embeddable player. docs/browsers.md describes its use. */
-import { Client, type ClientOptions } from "./client.js";
+import { type ClientOptions } from "./client.js";
 import { type Connection } from "./connection.js";
 import type { Cue } from "./cues.js";
-import { type PassDocument } from "./pass-store.js";
+import { type Guest } from "./guest-group.js";
+import { type Pass, type PassDocument } from "./pass-store.js";
 import { type ShowState } from "./show-state.js";
-import { SignaledConnection } from "./signaled-connection.js";
+import { type View, Viewer } from "./viewer.js";
 export type { State, Statistics } from "./client.js";
 export { UnsupportedBrowserError } from "./compatibility.js";
 export { StatusError } from "./connection.js";
 export type { Cue } from "./cues.js";
+export type { Guest } from "./guest-group.js";
 export type { PassDocument } from "./pass-store.js";
 export type { ShowState } from "./show-state.js";
 export interface PlayerOptions extends ClientOptions {
@@ -34,18 +36,24 @@ export interface PlayerOptions extends ClientOptions {
     onCue?: (cue: Cue) => void;
     /** Runs once if no cue will fire, because the browser gives a page no encoded frames. The show still plays. */
     onCuesUnsupported?: () => void;
+    /** Receives the show's guests, the earliest first, at each change. Their sound plays by itself. See `setGuestVideo`. */
+    onGuestsChange?: (guests: readonly Guest[]) => void;
+    /** Receives true after 2 s without a frame in a guest's element, as on a slow link, and false when it has one again. */
+    onGuestVideoMissing?: (show: string, isMissing: boolean) => void;
 }
-export declare class Player extends Client<PlayerOptions> {
+export declare class Player extends Viewer<PlayerOptions> {
     #private;
+    protected readonly view: View;
     constructor(options: PlayerOptions);
     /** True while the next connection needs no HTTP exchange. */
     get isPrepared(): boolean;
-    /** When the frame on screen was captured, on the clock of `getServerTime`. */
-    get captureTime(): number | undefined;
-    /** The time from that capture until the frame appeared. A player that trails the deadline exceeds `presentationDelayMs`. */
-    get delayMs(): number | undefined;
     /** The show's `presentation_delay_ms`, or 0 if it has none. */
     get presentationDelayMs(): number;
+    /** The latest argument of `onGuestsChange`. */
+    get guests(): readonly Guest[];
+    /** Shows the picture of the guest `show` in `video`, or nowhere. Without an element, only the guest's sound uses the link. */
+    setGuestVideo(show: string, video?: HTMLVideoElement | null): void;
+    notifyNetworkChange(): void;
     /**
      * Fetches a pass ahead of `start`, for example when a show's tile becomes visible, and renews it until `stop`.
      * It uses no capacity at any relay.
@@ -55,10 +63,13 @@ export declare class Player extends Client<PlayerOptions> {
     setMaxBitrate(bitsPerSecond: number): void;
     start(): void;
     stop(error?: Error): void;
-    protected createConnection(): SignaledConnection;
-    protected addTransceivers(peer: RTCPeerConnection): void;
-    protected openConnection(signal: AbortSignal): Promise<Connection>;
     protected adoptConnection(connection: Connection): void;
     protected hasMedia(): boolean;
     protected handlePoll(): void;
+    protected loadPass(): Promise<Pass | undefined>;
+    protected getPeerConfiguration(): RTCConfiguration;
+    protected preparePeer(peer: RTCPeerConnection): void;
+    protected showPeer(peer: RTCPeerConnection): void;
+    /** Also waits until the change skips no cue's frame. */
+    protected waitForHandoverFrame(playing: Connection, next: Connection, canWait: () => boolean): Promise<void>;
 }

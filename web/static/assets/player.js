@@ -1,75 +1,80 @@
 /** The embeddable player. docs/browsers.md describes its use. */
+var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (receiver, state, kind, f) {
+    if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a getter");
+    if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot read private member from an object whose class did not declare it");
+    return kind === "m" ? f : kind === "a" ? f.call(receiver) : f ? f.value : state.get(receiver);
+};
 var __classPrivateFieldSet = (this && this.__classPrivateFieldSet) || function (receiver, state, value, kind, f) {
     if (kind === "m") throw new TypeError("Private method is not writable");
     if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a setter");
     if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot write private member to an object whose class did not declare it");
     return (kind === "a" ? f.call(receiver, value) : f ? f.value = value : state.set(receiver, value)), value;
 };
-var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (receiver, state, kind, f) {
-    if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a getter");
-    if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot read private member from an object whose class did not declare it");
-    return kind === "m" ? f : kind === "a" ? f.call(receiver) : f ? f.value : state.get(receiver);
-};
-var _Player_instances, _Player_passes, _Player_output, _Player_reporter, _Player_limiter, _Player_showState, _Player_frames, _Player_presentation, _Player_cues, _Player_initialization, _Player_waitForHandoverFrame, _Player_preparePeer, _Player_prepareRequest, _Player_fetchShowState, _Player_postOffer, _Player_joinShow, _Player_hedgeWithOffer;
-import { Client, POLL_INTERVAL_MS } from "./client.js";
-import { addListener, callApp, requestFrameCallback, throwIfAborted } from "./compatibility.js";
-import { StatusError, isFinalError, sendRequest, sleep } from "./connection.js";
+var _Player_instances, _Player_passes, _Player_showState, _Player_frames, _Player_guests, _Player_guestRevision, _Player_firstFrame, _Player_cues, _Player_initialization, _Player_handleGuestList, _Player_getGuestPass, _Player_prepareRequest, _Player_fetchShowState;
+import { POLL_INTERVAL_MS } from "./client.js";
+import { callApp, requestFrameCallback } from "./compatibility.js";
+import { sendRequest, sleep } from "./connection.js";
 import { CueScheduler } from "./cue-scheduler.js";
 import { FrameReader } from "./frame-reader.js";
+import { GuestGroup } from "./guest-group.js";
 import { PassConnection } from "./pass-connection.js";
-import { StartMode, loadBrowserProfile } from "./pass-offer.js";
+import { loadBrowserProfile } from "./pass-offer.js";
 import { PassStore } from "./pass-store.js";
-import { PlaybackReporter } from "./playback-reporter.js";
 import { Presentation } from "./presentation.js";
 import { RenditionLimiter } from "./rendition-limits.js";
 import { ShowStateMonitor, isShowEnd } from "./show-state.js";
-import { SignaledConnection } from "./signaled-connection.js";
-import { VideoOutput, countMedia } from "./video-output.js";
+import { VideoOutput } from "./video-output.js";
+import { Viewer } from "./viewer.js";
 export { UnsupportedBrowserError } from "./compatibility.js";
 export { StatusError } from "./connection.js";
-const SILENCE_TIMEOUT_MS = 350;
-/** How long a pass's relay has to answer a check before the player also tries TCP and posts an offer. */
-const HEDGE_DELAY_MS = 300;
 /** Keeps the request for a pass away from the first frames, and spreads the requests of a crowd. */
 const FIRST_RENEWAL_DELAY_MS = 3000;
-/** A new session takes over from a playing one after this many frames, or audio packets if the show has no video. */
-const HANDOVER_FRAME_COUNT = 10;
-/** At a low frame rate, or while the host's video has paused, it takes over this long after its first frame. */
-const HANDOVER_TIMEOUT_MS = 500;
-/** A session that began at a cached keyframe has caught up once it gains at most one frame on the playing one in this time. */
-const CATCH_UP_INTERVAL_MS = 200;
-/** The waits for that and for cues end this long after the join's start. The relay closes the playing session after 5 s. */
-const MAX_HANDOVER_DURATION_MS = 3500;
-/** Spreads the new sessions of a crowd whose presentation delay has fallen. */
-const MAX_MOVE_DELAY_MS = 2000;
-export class Player extends Client {
+/** Guests join after the first frame, or this long after the first list if the host sends only sound. */
+const MAX_GUEST_WAIT_MS = 500;
+export class Player extends Viewer {
     constructor(options) {
-        var _a, _b;
-        super(options, "whep", SILENCE_TIMEOUT_MS);
+        var _a;
+        super(options);
         _Player_instances.add(this);
         _Player_passes.set(this, void 0);
-        _Player_output.set(this, void 0);
-        _Player_reporter.set(this, new PlaybackReporter(() => this.delayMs));
-        _Player_limiter.set(this, void 0);
         _Player_showState.set(this, void 0);
         _Player_frames.set(this, void 0);
-        _Player_presentation.set(this, void 0);
+        _Player_guests.set(this, void 0);
+        _Player_guestRevision.set(this, 0);
+        _Player_firstFrame.set(this, void 0);
         _Player_cues.set(this, void 0);
         /** Resolves once the `pass` option has been read. */
         _Player_initialization.set(this, void 0);
-        __classPrivateFieldSet(this, _Player_limiter, new RenditionLimiter(options.video, (_a = options.followsSize) !== null && _a !== void 0 ? _a : true), "f");
-        __classPrivateFieldGet(this, _Player_limiter, "f").setMaxBitrate((_b = options.maxBitrate) !== null && _b !== void 0 ? _b : 0);
-        __classPrivateFieldSet(this, _Player_output, new VideoOutput(options.video, options.onPlaybackBlocked), "f");
+        const { video, followsSize = true, onPlaybackBlocked } = options;
+        const limiter = new RenditionLimiter(video, followsSize);
+        limiter.setMaxBitrate((_a = options.maxBitrate) !== null && _a !== void 0 ? _a : 0);
+        const presentation = new Presentation(video, this.clock, this.stopSignal, () => { var _a; return (_a = __classPrivateFieldGet(this, _Player_cues, "f")) === null || _a === void 0 ? void 0 : _a.update(); }, () => this.scheduleMove());
+        this.view = { video, limiter, presentation, output: new VideoOutput(video, onPlaybackBlocked) };
         __classPrivateFieldSet(this, _Player_passes, new PassStore(options.show, this.gateways, () => __classPrivateFieldGet(this, _Player_instances, "m", _Player_prepareRequest).call(this, "POST", "passes")), "f");
-        __classPrivateFieldSet(this, _Player_presentation, new Presentation(options.video, this.clock, this.stopSignal, () => { var _a; return (_a = __classPrivateFieldGet(this, _Player_cues, "f")) === null || _a === void 0 ? void 0 : _a.update(); }, () => {
-            if (this.connection)
-                this.connection.moveTime = performance.now() + MAX_MOVE_DELAY_MS * Math.random();
+        __classPrivateFieldSet(this, _Player_guests, new GuestGroup(this, this.stopSignal, {
+            gateway: options.gateway,
+            token: options.token,
+            followsSize,
+            onPlaybackBlocked,
+            onChange: options.onGuestsChange,
+            onVideoMissing: options.onGuestVideoMissing,
+            host: {
+                view: this.view,
+                waitForStart: () => Promise.race([__classPrivateFieldGet(this, _Player_firstFrame, "f"), sleep(MAX_GUEST_WAIT_MS)]),
+                getPass: () => __classPrivateFieldGet(this, _Player_instances, "m", _Player_getGuestPass).call(this),
+                measureUsage: () => this.measureUsage(),
+                requestReport: () => this.reporter.requestReport(),
+            },
         }), "f");
         if (options.onCue)
-            __classPrivateFieldSet(this, _Player_cues, new CueScheduler(__classPrivateFieldGet(this, _Player_presentation, "f"), this.clock, options.onCue), "f");
+            __classPrivateFieldSet(this, _Player_cues, new CueScheduler(presentation, this.clock, options.onCue), "f");
         __classPrivateFieldSet(this, _Player_frames, new FrameReader(this.stopSignal, (frame) => {
             var _a;
-            __classPrivateFieldGet(this, _Player_presentation, "f").handleFrame(frame);
+            if (frame.guestList)
+                __classPrivateFieldGet(this, _Player_instances, "m", _Player_handleGuestList).call(this, frame.guestList);
+            if (frame.messages.length === 0 && frame.delayMs === undefined)
+                return;
+            presentation.handleFrame(frame);
             (_a = __classPrivateFieldGet(this, _Player_cues, "f")) === null || _a === void 0 ? void 0 : _a.handleFrame(frame);
         }), "f");
         void __classPrivateFieldGet(this, _Player_frames, "f").initialization.then((isSupported) => {
@@ -85,7 +90,7 @@ export class Player extends Client {
             onVideoMissing: (isMissing) => {
                 var _a;
                 if (isMissing)
-                    __classPrivateFieldGet(this, _Player_reporter, "f").recordMissingVideo();
+                    this.reporter.recordMissingVideo();
                 (_a = options.onVideoMissing) === null || _a === void 0 ? void 0 : _a.call(options, isMissing);
             },
         }), "f");
@@ -97,17 +102,21 @@ export class Player extends Client {
     get isPrepared() {
         return this.state !== "stopped" && __classPrivateFieldGet(this, _Player_passes, "f").pass !== undefined;
     }
-    /** When the frame on screen was captured, on the clock of `getServerTime`. */
-    get captureTime() {
-        return __classPrivateFieldGet(this, _Player_presentation, "f").captureTime;
-    }
-    /** The time from that capture until the frame appeared. A player that trails the deadline exceeds `presentationDelayMs`. */
-    get delayMs() {
-        return __classPrivateFieldGet(this, _Player_presentation, "f").delayMs;
-    }
     /** The show's `presentation_delay_ms`, or 0 if it has none. */
     get presentationDelayMs() {
-        return __classPrivateFieldGet(this, _Player_presentation, "f").targetDelayMs;
+        return this.view.presentation.targetDelayMs;
+    }
+    /** The latest argument of `onGuestsChange`. */
+    get guests() {
+        return __classPrivateFieldGet(this, _Player_guests, "f").list;
+    }
+    /** Shows the picture of the guest `show` in `video`, or nowhere. Without an element, only the guest's sound uses the link. */
+    setGuestVideo(show, video) {
+        __classPrivateFieldGet(this, _Player_guests, "f").setVideo(show, video !== null && video !== void 0 ? video : undefined);
+    }
+    notifyNetworkChange() {
+        super.notifyNetworkChange();
+        __classPrivateFieldGet(this, _Player_guests, "f").notifyNetworkChange();
     }
     /**
      * Fetches a pass ahead of `start`, for example when a show's tile becomes visible, and renews it until `stop`.
@@ -118,22 +127,22 @@ export class Player extends Client {
     }
     /** Changes the option `maxBitrate`, from a keyframe within about 2 s. */
     setMaxBitrate(bitsPerSecond) {
-        __classPrivateFieldGet(this, _Player_limiter, "f").setMaxBitrate(bitsPerSecond);
+        this.view.limiter.setMaxBitrate(bitsPerSecond);
     }
     start() {
         if (this.state !== "idle")
             return;
         const startTime = performance.now();
         const isVisibleAtStart = !document.hidden; // A hidden page shows its first frame only once it is visible.
-        const firstFrame = new Promise((resolve) => {
+        __classPrivateFieldSet(this, _Player_firstFrame, new Promise((resolve) => {
             requestFrameCallback(this.options.video, resolve);
-            __classPrivateFieldGet(this, _Player_output, "f").onPosterFrame = () => resolve(undefined);
-        });
-        void firstFrame.then(() => {
+            this.view.output.onPosterFrame = () => resolve(undefined);
+        }), "f");
+        void __classPrivateFieldGet(this, _Player_firstFrame, "f").then(() => {
             var _a, _b;
             const elapsedMs = performance.now() - startTime;
             if (isVisibleAtStart)
-                __classPrivateFieldGet(this, _Player_reporter, "f").recordFirstFrame(elapsedMs);
+                this.reporter.recordFirstFrame(elapsedMs);
             if (this.state !== "stopped")
                 (_b = (_a = this.options).onFirstFrame) === null || _b === void 0 ? void 0 : _b.call(_a, elapsedMs);
         });
@@ -149,46 +158,11 @@ export class Player extends Client {
             (_a = __classPrivateFieldGet(this, _Player_cues, "f")) === null || _a === void 0 ? void 0 : _a.fireRemainingCues();
         __classPrivateFieldGet(this, _Player_showState, "f").stop(error);
         (_b = __classPrivateFieldGet(this, _Player_cues, "f")) === null || _b === void 0 ? void 0 : _b.stop();
-        __classPrivateFieldGet(this, _Player_output, "f").stop();
+        this.view.output.stop();
         super.stop(error);
     }
-    createConnection() {
-        return new SignaledConnection(__classPrivateFieldGet(this, _Player_frames, "f").peerConfiguration);
-    }
-    addTransceivers(peer) {
-        for (const kind of ["video", "audio"])
-            peer.addTransceiver(kind, { direction: "recvonly" });
-        __classPrivateFieldGet(this, _Player_instances, "m", _Player_preparePeer).call(this, peer);
-    }
-    async openConnection(signal) {
-        const previous = this.connection;
-        const handoverDeadline = performance.now() + MAX_HANDOVER_DURATION_MS;
-        __classPrivateFieldGet(this, _Player_reporter, "f").recordJoinAttempt();
-        const isOwnMove = this.state === "connected" && (previous === null || previous === void 0 ? void 0 : previous.isAskedToMove) && !previous.isRelayDraining;
-        if (!(previous === null || previous === void 0 ? void 0 : previous.isOnPreviousNetwork) && !isOwnMove)
-            __classPrivateFieldGet(this, _Player_passes, "f").recordFailure(this.previousSession.split("-")[0]);
-        const isPlaying = () => this.state === "connected" && previous === this.connection && (previous === null || previous === void 0 ? void 0 : previous.isAskedToMove) === true;
-        const connection = await __classPrivateFieldGet(this, _Player_instances, "m", _Player_joinShow).call(this, isPlaying() ? StartMode.NextKeyframe : StartMode.CachedKeyframe, signal);
-        for (let deadline = Infinity; isPlaying() && !signal.aborted && performance.now() < deadline;) {
-            const { audioPacketCount, videoPacketCount, decodedFrameCount } = await countMedia(connection.peer);
-            if ((videoPacketCount > 0 ? decodedFrameCount : audioPacketCount) >= HANDOVER_FRAME_COUNT)
-                break;
-            if (decodedFrameCount > 0)
-                deadline = Math.min(deadline, performance.now() + HANDOVER_TIMEOUT_MS);
-            await sleep(POLL_INTERVAL_MS);
-        }
-        const isPresenting = () => isPlaying() && !document.hidden && !this.options.video.paused;
-        const canWait = () => isPresenting() && !signal.aborted && performance.now() < handoverDeadline;
-        // Statistics fail once a connection has closed.
-        if (previous)
-            await __classPrivateFieldGet(this, _Player_instances, "m", _Player_waitForHandoverFrame).call(this, previous, connection, canWait).catch(() => { });
-        return connection;
-    }
     adoptConnection(connection) {
-        __classPrivateFieldGet(this, _Player_output, "f").attachPeer(connection.peer);
-        __classPrivateFieldGet(this, _Player_presentation, "f").setPeer(connection.peer, __classPrivateFieldGet(this, _Player_frames, "f").getPeerIndex(connection.peer));
-        connection.beforeClose = () => __classPrivateFieldGet(this, _Player_output, "f").detachPeer(connection.peer);
-        __classPrivateFieldGet(this, _Player_reporter, "f").attachConnection(connection);
+        super.adoptConnection(connection);
         if (!(connection instanceof PassConnection))
             __classPrivateFieldGet(this, _Player_passes, "f").discardOtherPass(connection.gateway);
         else if (!connection.hasIssuingGateway)
@@ -202,35 +176,51 @@ export class Player extends Client {
     }
     handlePoll() {
         var _a;
-        __classPrivateFieldGet(this, _Player_reporter, "f").updateLimits(() => __classPrivateFieldGet(this, _Player_limiter, "f").measureLimits());
-        __classPrivateFieldGet(this, _Player_reporter, "f").takeSample(this.state === "connected");
+        __classPrivateFieldGet(this, _Player_guests, "f").update();
+        super.handlePoll();
         (_a = __classPrivateFieldGet(this, _Player_cues, "f")) === null || _a === void 0 ? void 0 : _a.update();
     }
-}
-_Player_passes = new WeakMap(), _Player_output = new WeakMap(), _Player_reporter = new WeakMap(), _Player_limiter = new WeakMap(), _Player_showState = new WeakMap(), _Player_frames = new WeakMap(), _Player_presentation = new WeakMap(), _Player_cues = new WeakMap(), _Player_initialization = new WeakMap(), _Player_instances = new WeakSet(), _Player_waitForHandoverFrame = 
-/** Waits until a change from `playing` to `next` repeats no frames and skips no cue's frame, or `canWait` returns false. */
-async function _Player_waitForHandoverFrame(playing, next, canWait) {
-    for (let previousLead = -Infinity; canWait(); await sleep(CATCH_UP_INTERVAL_MS)) {
-        const [playingCounts, nextCounts] = await Promise.all([playing.peer, next.peer].map(countMedia));
-        const lead = nextCounts.decodedFrameCount - playingCounts.decodedFrameCount;
-        if (lead <= previousLead + 1)
-            break;
-        previousLead = lead;
+    async loadPass() {
+        await __classPrivateFieldGet(this, _Player_initialization, "f");
+        await __classPrivateFieldGet(this, _Player_frames, "f").initialization;
+        return __classPrivateFieldGet(this, _Player_passes, "f").pass;
     }
-    const cues = __classPrivateFieldGet(this, _Player_cues, "f");
-    if (!cues || !canWait())
+    getPeerConfiguration() {
+        return __classPrivateFieldGet(this, _Player_frames, "f").peerConfiguration;
+    }
+    preparePeer(peer) {
+        __classPrivateFieldGet(this, _Player_frames, "f").attachPeer(peer);
+        super.preparePeer(peer);
+    }
+    showPeer(peer) {
+        super.showPeer(peer, __classPrivateFieldGet(this, _Player_frames, "f").getPeerIndex(peer));
+    }
+    /** Also waits until the change skips no cue's frame. */
+    async waitForHandoverFrame(playing, next, canWait) {
+        await super.waitForHandoverFrame(playing, next, canWait);
+        const cues = __classPrivateFieldGet(this, _Player_cues, "f");
+        if (!cues || !canWait())
+            return;
+        // The element skips frames while the poster is saved, and while its source changes.
+        while (canWait() && cues.hasPendingCues)
+            await cues.waitForPendingCues(POLL_INTERVAL_MS);
+        if (canWait())
+            this.view.output.savePoster();
+        do
+            await cues.waitForPendingCues(POLL_INTERVAL_MS);
+        while (canWait() && cues.hasPendingCues);
+    }
+}
+_Player_passes = new WeakMap(), _Player_showState = new WeakMap(), _Player_frames = new WeakMap(), _Player_guests = new WeakMap(), _Player_guestRevision = new WeakMap(), _Player_firstFrame = new WeakMap(), _Player_cues = new WeakMap(), _Player_initialization = new WeakMap(), _Player_instances = new WeakSet(), _Player_handleGuestList = function _Player_handleGuestList({ revision, guests }) {
+    // The same revision replaces a list from a gateway.
+    if (revision < __classPrivateFieldGet(this, _Player_guestRevision, "f"))
         return;
-    // The element skips frames while the poster is saved, and while its source changes.
-    while (canWait() && cues.hasPendingCues)
-        await cues.waitForPendingCues(POLL_INTERVAL_MS);
-    if (canWait())
-        __classPrivateFieldGet(this, _Player_output, "f").savePoster();
-    do
-        await cues.waitForPendingCues(POLL_INTERVAL_MS);
-    while (canWait() && cues.hasPendingCues);
-}, _Player_preparePeer = function _Player_preparePeer(peer) {
-    __classPrivateFieldGet(this, _Player_frames, "f").attachPeer(peer);
-    __classPrivateFieldGet(this, _Player_output, "f").preparePeer(peer);
+    __classPrivateFieldSet(this, _Player_guestRevision, revision, "f");
+    __classPrivateFieldGet(this, _Player_guests, "f").setList(guests);
+}, _Player_getGuestPass = function _Player_getGuestPass() {
+    const { pass } = __classPrivateFieldGet(this, _Player_passes, "f");
+    const isCurrent = ({ id }) => { var _a; var _b; return Number((_b = (_a = this.connection) === null || _a === void 0 ? void 0 : _a.name.startsWith(id)) !== null && _b !== void 0 ? _b : false); };
+    return pass && { ...pass, relays: this.rankRelays(pass).sort((a, b) => isCurrent(b) - isCurrent(a)) };
 }, _Player_prepareRequest = 
 /** Gets the token first, so that a slow backend does not count against a gateway. */
 async function _Player_prepareRequest(method, endpoint) {
@@ -247,70 +237,10 @@ async function _Player_prepareRequest(method, endpoint) {
             throw error;
         return sendRequest("GET", { ...session, url: new URL(`${session.url}/state`) });
     });
-    const { state } = (await response.json());
+    const { state, guests = [] } = (await response.json());
+    if (!__classPrivateFieldGet(this, _Player_showState, "f").isLive)
+        __classPrivateFieldGet(this, _Player_guests, "f").setList(guests);
     if (state !== "live")
-        __classPrivateFieldGet(this, _Player_reporter, "f").recordHostAbsence();
+        this.reporter.recordHostAbsence();
     return state;
-}, _Player_postOffer = async function _Player_postOffer(signal) {
-    throwIfAborted(signal);
-    const limits = __classPrivateFieldGet(this, _Player_limiter, "f").measureLimits();
-    const parameters = Object.entries(limits).filter(([, value]) => value > 0);
-    const connection = await this.negotiate(Object.fromEntries(parameters.map(([name, value]) => [name, String(value)])));
-    connection.limits = limits;
-    return this.establish(connection, signal);
-}, _Player_joinShow = 
-/** Connects with the pass if there is one, and otherwise with a POST. */
-async function _Player_joinShow(start, signal) {
-    var _a;
-    await __classPrivateFieldGet(this, _Player_initialization, "f");
-    await __classPrivateFieldGet(this, _Player_frames, "f").initialization;
-    const { pass } = __classPrivateFieldGet(this, _Player_passes, "f");
-    const browser = pass && (await loadBrowserProfile().catch(() => undefined));
-    if (!pass || !browser)
-        return __classPrivateFieldGet(this, _Player_instances, "m", _Player_postOffer).call(this, signal);
-    const relay = __classPrivateFieldGet(this, _Player_passes, "f").pickRelay(pass);
-    const { ageMs } = __classPrivateFieldGet(this, _Player_reporter, "f");
-    const gateway = (_a = pass.gateway) !== null && _a !== void 0 ? _a : this.gateways.preferred;
-    const join = { pass, relay, browser, start, ageMs, gateway, endpoint: this.buildShowUrl(gateway, "whep") };
-    const direct = new PassConnection(join, __classPrivateFieldGet(this, _Player_frames, "f").peerConfiguration);
-    direct.limits = __classPrivateFieldGet(this, _Player_limiter, "f").measureLimits();
-    __classPrivateFieldGet(this, _Player_instances, "m", _Player_preparePeer).call(this, direct.peer);
-    try {
-        return await __classPrivateFieldGet(this, _Player_instances, "m", _Player_hedgeWithOffer).call(this, direct, signal);
-    }
-    finally {
-        if (direct.peer.connectionState !== "connected")
-            __classPrivateFieldGet(this, _Player_passes, "f").recordFailure(relay.id);
-    }
-}, _Player_hedgeWithOffer = 
-/** Connects `direct`. A dead or refusing relay answers no check, so after silence or a failure a POST races it. */
-async function _Player_hedgeWithOffer(direct, signal) {
-    const race = new AbortController();
-    const endRace = () => race.abort();
-    addListener(signal, "abort", race.signal, endRace);
-    if (signal.aborted)
-        endRace();
-    const directAttempt = this.establish(direct, race.signal);
-    const silence = new Promise((_resolve, reject) => {
-        const checkSilence = () => {
-            if (!direct.isWaitingForIce)
-                return;
-            if (this.state === "recovering")
-                this.gateways.startProbes(); // Two silent relays suggest a dead region.
-            direct.addTcpCandidates().then(reject, reject);
-        };
-        const startTimer = () => setTimeout(checkSilence, HEDGE_DELAY_MS);
-        direct.peer.addEventListener("icegatheringstatechange", startTimer, { once: true });
-    });
-    const hedge = Promise.race([directAttempt, silence]).catch(() => __classPrivateFieldGet(this, _Player_instances, "m", _Player_postOffer).call(this, race.signal));
-    hedge.catch((error) => {
-        const isRefusal = isFinalError(error) || (error instanceof StatusError && error.retryAfterMs > 0);
-        if (isRefusal && direct.isWaitingForIce)
-            endRace();
-    });
-    const winner = await Promise.race([directAttempt.catch(() => hedge), hedge.catch(() => directAttempt.catch(() => hedge))]).finally(endRace);
-    for (const attempt of [directAttempt, hedge]) {
-        attempt.then((other) => (other === winner ? undefined : other.close())).catch(() => { });
-    }
-    return winner;
 };

@@ -26,6 +26,10 @@ export declare class Presentation {
     get delayMs(): number | undefined;
     /** Call it when the element starts to play `peer`. */
     setPeer(peer: RTCPeerConnection, peerIndex: number): void;
+    /** Presents frames as long after their capture as `leader` does now. Call it regularly, instead of `handleFrame`. */
+    follow(leader: Presentation): void;
+    /** Returns how long even the fastest recent frame has waited on its way, or undefined if no frames are presented. */
+    measureQueueDelay(): number | undefined;
     handleFrame({ peerIndex, kind, messages, delayMs }: FrameMessages): void;
 }
 export {};

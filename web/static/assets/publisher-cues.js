@@ -1,4 +1,4 @@
-/** Gets a show's cues for its publisher, which receives no media, by long polling. */
+/** Gets a show's cues and participants for its publisher, whose session carries no media to it, by long polling. */
 var __classPrivateFieldSet = (this && this.__classPrivateFieldSet) || function (receiver, state, value, kind, f) {
     if (kind === "m") throw new TypeError("Private method is not writable");
     if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a setter");
@@ -18,15 +18,17 @@ import { CueFilter } from "./cues.js";
 const POLL_TIMEOUT_MS = 15000;
 const RETRY_DELAY_MS = 1000;
 export class PublisherCues {
-    constructor(clock, onCue) {
+    constructor(clock, onCue, onGuests) {
         this.clock = clock;
         this.onCue = onCue;
+        this.onGuests = onGuests;
         _PublisherCues_filter.set(this, void 0);
         __classPrivateFieldSet(this, _PublisherCues_filter, new CueFilter(clock), "f");
     }
     /** Polls the session of `connection` until that closes. */
     async pollSession(connection) {
         var _a;
+        var _b;
         const isOpen = () => connection.peer.signalingState !== "closed";
         for (let nextIndex = 0; isOpen();) {
             try {
@@ -36,6 +38,8 @@ export class PublisherCues {
                 const arrivalTime = performance.now();
                 nextIndex = list.next;
                 this.clock.addReading({ relayTime: list.time_ms, arrivalTime, roundTripTimeMs: connection.roundTripTimeMs });
+                if (isOpen())
+                    this.onGuests((_b = list.guests) !== null && _b !== void 0 ? _b : [], list.parent);
                 for (const message of isOpen() ? list.cues : []) {
                     // The list is in order, and may start after a cue that a message names.
                     const buildCue = __classPrivateFieldGet(this, _PublisherCues_filter, "f").admitMessage({ ...message, after: undefined }, message.time_ms, arrivalTime);

@@ -10,10 +10,11 @@ var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (
     if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot read private member from an object whose class did not declare it");
     return kind === "m" ? f : kind === "a" ? f.call(receiver) : f ? f.value : state.get(receiver);
 };
-var _Publisher_instances, _Publisher_tracks, _Publisher_cues, _Publisher_encoderTimer, _Publisher_renewalTimer, _Publisher_admitted, _Publisher_established, _Publisher_silenceCount, _Publisher_adoptionTime, _Publisher_updateSenders;
+var _Publisher_instances, _Publisher_tracks, _Publisher_cues, _Publisher_participants, _Publisher_encoderTimer, _Publisher_renewalTimer, _Publisher_admitted, _Publisher_established, _Publisher_silenceCount, _Publisher_adoptionTime, _Publisher_updateSenders;
 import { Client } from "./client.js";
 import { callApp } from "./compatibility.js";
 import { StatusError } from "./connection.js";
+import { GuestGroup } from "./guest-group.js";
 import { HostConnection } from "./host-connection.js";
 import { PublisherCues } from "./publisher-cues.js";
 import { selectEncodings, splitEncodings, updateEncoders } from "./renditions.js";
@@ -39,6 +40,7 @@ export class Publisher extends Client {
         _Publisher_instances.add(this);
         _Publisher_tracks.set(this, void 0);
         _Publisher_cues.set(this, void 0);
+        _Publisher_participants.set(this, void 0);
         _Publisher_encoderTimer.set(this, void 0);
         _Publisher_renewalTimer.set(this, void 0);
         /** The latest session that the gateway has admitted. */
@@ -49,8 +51,30 @@ export class Publisher extends Client {
         _Publisher_silenceCount.set(this, 0);
         _Publisher_adoptionTime.set(this, -Infinity);
         __classPrivateFieldSet(this, _Publisher_tracks, new SourceTracks(options.stream, (kind, state) => callApp(options.onTrackStateChange, kind, state)), "f");
-        if (options.onCue)
-            __classPrivateFieldSet(this, _Publisher_cues, new PublisherCues(this.clock, options.onCue), "f");
+        __classPrivateFieldSet(this, _Publisher_participants, new GuestGroup(this, this.stopSignal, {
+            gateway: options.gateway,
+            token: options.token,
+            followsSize: true,
+            onChange: options.onParticipantsChange,
+            onVideoMissing: options.onParticipantVideoMissing,
+            onPlaybackBlocked: options.onPlaybackBlocked,
+        }), "f");
+        __classPrivateFieldSet(this, _Publisher_cues, new PublisherCues(this.clock, options.onCue, (guests, parent) => {
+            const others = guests.filter(({ show }) => show !== options.show).map((guest) => ({ ...guest, isHost: false }));
+            __classPrivateFieldGet(this, _Publisher_participants, "f").setList(parent ? [{ show: parent, isHost: true }, ...others] : others);
+        }), "f");
+    }
+    /** The latest argument of `onParticipantsChange`. */
+    get participants() {
+        return __classPrivateFieldGet(this, _Publisher_participants, "f").list;
+    }
+    /** Shows the picture of the participant `show` in `video`, or nowhere. Without an element, only the sound uses the link. */
+    setParticipantVideo(show, video) {
+        __classPrivateFieldGet(this, _Publisher_participants, "f").setVideo(show, video !== null && video !== void 0 ? video : undefined);
+    }
+    notifyNetworkChange() {
+        super.notifyNetworkChange();
+        __classPrivateFieldGet(this, _Publisher_participants, "f").notifyNetworkChange();
     }
     /**
      * Sends `track` instead of the stream's track of the same kind, also after a reconnection, and puts it into the
@@ -70,15 +94,14 @@ export class Publisher extends Client {
     adoptConnection(connection) {
         var _a;
         var _b;
-        var _c;
         if (performance.now() - __classPrivateFieldGet(this, _Publisher_adoptionTime, "f") >= HELPFUL_DURATION_MS)
             __classPrivateFieldSet(this, _Publisher_silenceCount, 0, "f");
         if (this.connection && this.state === "recovering")
-            __classPrivateFieldSet(this, _Publisher_silenceCount, (_c = __classPrivateFieldGet(this, _Publisher_silenceCount, "f"), _c++, _c), "f");
+            __classPrivateFieldSet(this, _Publisher_silenceCount, (_b = __classPrivateFieldGet(this, _Publisher_silenceCount, "f"), _b++, _b), "f");
         __classPrivateFieldSet(this, _Publisher_adoptionTime, performance.now(), "f");
         const renewAdmission = async (gateway) => { var _a; return (_a = __classPrivateFieldGet(this, _Publisher_admitted, "f")) === null || _a === void 0 ? void 0 : _a.renewAdmission(this.buildShowUrl(gateway, "whip")); };
-        (_b = __classPrivateFieldGet(this, _Publisher_renewalTimer, "f")) !== null && _b !== void 0 ? _b : __classPrivateFieldSet(this, _Publisher_renewalTimer, setInterval(() => this.gateways.send(renewAdmission).catch(() => { }), RENEWAL_INTERVAL_MS), "f");
-        void ((_a = __classPrivateFieldGet(this, _Publisher_cues, "f")) === null || _a === void 0 ? void 0 : _a.pollSession(connection));
+        (_a = __classPrivateFieldGet(this, _Publisher_renewalTimer, "f")) !== null && _a !== void 0 ? _a : __classPrivateFieldSet(this, _Publisher_renewalTimer, setInterval(() => this.gateways.send(renewAdmission).catch(() => { }), RENEWAL_INTERVAL_MS), "f");
+        void __classPrivateFieldGet(this, _Publisher_cues, "f").pollSession(connection);
         const { encodings, keyframeIntervalMs = DEFAULT_KEYFRAME_INTERVAL_MS } = this.options;
         const updatesPerGop = Math.max(1, Math.round(keyframeIntervalMs / ENCODER_UPDATE_INTERVAL_MS));
         let updateCount = 0;
@@ -118,6 +141,7 @@ export class Publisher extends Client {
         var _a;
         if (this.state === "stopped")
             return;
+        __classPrivateFieldGet(this, _Publisher_participants, "f").update();
         const frameCount = this.state === "connected" ? (_a = this.connection) === null || _a === void 0 ? void 0 : _a.sentFrameCount : undefined;
         void __classPrivateFieldGet(this, _Publisher_instances, "m", _Publisher_updateSenders).call(this).then(() => this.state !== "stopped" && __classPrivateFieldGet(this, _Publisher_tracks, "f").updateStates(frameCount));
     }
@@ -143,7 +167,7 @@ export class Publisher extends Client {
         return admitted;
     }
 }
-_Publisher_tracks = new WeakMap(), _Publisher_cues = new WeakMap(), _Publisher_encoderTimer = new WeakMap(), _Publisher_renewalTimer = new WeakMap(), _Publisher_admitted = new WeakMap(), _Publisher_established = new WeakMap(), _Publisher_silenceCount = new WeakMap(), _Publisher_adoptionTime = new WeakMap(), _Publisher_instances = new WeakSet(), _Publisher_updateSenders = 
+_Publisher_tracks = new WeakMap(), _Publisher_cues = new WeakMap(), _Publisher_participants = new WeakMap(), _Publisher_encoderTimer = new WeakMap(), _Publisher_renewalTimer = new WeakMap(), _Publisher_admitted = new WeakMap(), _Publisher_established = new WeakMap(), _Publisher_silenceCount = new WeakMap(), _Publisher_adoptionTime = new WeakMap(), _Publisher_instances = new WeakSet(), _Publisher_updateSenders = 
 /** An update fails on a connection that has closed, whose replacement gets the stream's tracks anyway. */
 async function _Publisher_updateSenders(connection = this.connection) {
     if (connection)

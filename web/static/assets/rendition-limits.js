@@ -10,7 +10,7 @@ var __classPrivateFieldSet = (this && this.__classPrivateFieldSet) || function (
     if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot write private member to an object whose class did not declare it");
     return (kind === "a" ? f.call(receiver, value) : f ? f.value = value : state.set(receiver, value)), value;
 };
-var _RenditionLimiter_instances, _RenditionLimiter_limits, _RenditionLimiter_styledSize, _RenditionLimiter_hasHadPicture, _RenditionLimiter_measureDisplaySize;
+var _RenditionLimiter_instances, _RenditionLimiter_limits, _RenditionLimiter_styledSize, _RenditionLimiter_hasHadPicture, _RenditionLimiter_setLimit, _RenditionLimiter_measureDisplaySize;
 /** A smaller change of the element's size is not worth a request. */
 const MIN_SIZE_CHANGE = 0.05;
 /** The size of an element that has neither a style nor a picture. */
@@ -24,7 +24,7 @@ export class RenditionLimiter {
         _RenditionLimiter_instances.add(this);
         this.video = video;
         this.followsSize = followsSize;
-        _RenditionLimiter_limits.set(this, { max_bitrate: 0, display_size: 0 });
+        _RenditionLimiter_limits.set(this, { max_bitrate: 0, display_size: 0, video_cutoff: 0, reserved_bitrate: 0 });
         /** The latest size of the element that was not that of its picture. */
         _RenditionLimiter_styledSize.set(this, "");
         _RenditionLimiter_hasHadPicture.set(this, false);
@@ -33,19 +33,29 @@ export class RenditionLimiter {
         if (!(bitsPerSecond >= 0))
             throw new RangeError(`maxBitrate is ${bitsPerSecond}, expected at least 0`);
         const kbps = bitsPerSecond === Infinity ? 0 : Math.min(Math.ceil(bitsPerSecond / 1000), MAX_FIELD_VALUE);
-        if (1000 * kbps !== __classPrivateFieldGet(this, _RenditionLimiter_limits, "f").max_bitrate)
-            __classPrivateFieldSet(this, _RenditionLimiter_limits, { ...__classPrivateFieldGet(this, _RenditionLimiter_limits, "f"), max_bitrate: 1000 * kbps }, "f");
+        __classPrivateFieldGet(this, _RenditionLimiter_instances, "m", _RenditionLimiter_setLimit).call(this, "max_bitrate", 1000 * kbps);
+    }
+    /** Like `setMaxBitrate`, but the relay sends no video if no rendition fits. 0 is sound only. */
+    setStrictBitrate(bitsPerSecond) {
+        this.setMaxBitrate(Math.max(bitsPerSecond, 1));
+        __classPrivateFieldGet(this, _RenditionLimiter_instances, "m", _RenditionLimiter_setLimit).call(this, "video_cutoff", __classPrivateFieldGet(this, _RenditionLimiter_limits, "f").max_bitrate);
+    }
+    setReservedBitrate(bitsPerSecond) {
+        __classPrivateFieldGet(this, _RenditionLimiter_instances, "m", _RenditionLimiter_setLimit).call(this, "reserved_bitrate", Math.round(bitsPerSecond));
     }
     /** Returns the same object until a limit changes. */
     measureLimits() {
         const size = this.followsSize ? __classPrivateFieldGet(this, _RenditionLimiter_instances, "m", _RenditionLimiter_measureDisplaySize).call(this) : 0;
         const previousSize = __classPrivateFieldGet(this, _RenditionLimiter_limits, "f").display_size;
         if (Math.abs(size - previousSize) > MIN_SIZE_CHANGE * previousSize)
-            __classPrivateFieldSet(this, _RenditionLimiter_limits, { ...__classPrivateFieldGet(this, _RenditionLimiter_limits, "f"), display_size: size }, "f");
+            __classPrivateFieldGet(this, _RenditionLimiter_instances, "m", _RenditionLimiter_setLimit).call(this, "display_size", size);
         return __classPrivateFieldGet(this, _RenditionLimiter_limits, "f");
     }
 }
-_RenditionLimiter_limits = new WeakMap(), _RenditionLimiter_styledSize = new WeakMap(), _RenditionLimiter_hasHadPicture = new WeakMap(), _RenditionLimiter_instances = new WeakSet(), _RenditionLimiter_measureDisplaySize = function _RenditionLimiter_measureDisplaySize() {
+_RenditionLimiter_limits = new WeakMap(), _RenditionLimiter_styledSize = new WeakMap(), _RenditionLimiter_hasHadPicture = new WeakMap(), _RenditionLimiter_instances = new WeakSet(), _RenditionLimiter_setLimit = function _RenditionLimiter_setLimit(name, value) {
+    if (value !== __classPrivateFieldGet(this, _RenditionLimiter_limits, "f")[name])
+        __classPrivateFieldSet(this, _RenditionLimiter_limits, { ...__classPrivateFieldGet(this, _RenditionLimiter_limits, "f"), [name]: value }, "f");
+}, _RenditionLimiter_measureDisplaySize = function _RenditionLimiter_measureDisplaySize() {
     const { video } = this;
     const { videoWidth, videoHeight, clientWidth, clientHeight } = video;
     const isElsewhere = document.pictureInPictureElement === video || video.webkitDisplayingFullscreen;

@@ -9,7 +9,8 @@ export declare class VideoOutput {
     #private;
     private readonly video;
     private readonly onPlaybackBlocked?;
-    constructor(video: HTMLVideoElement, onPlaybackBlocked?: (() => void) | undefined);
+    private readonly playsSound;
+    constructor(video: HTMLVideoElement, onPlaybackBlocked?: (() => void) | undefined, playsSound?: boolean);
     /** Runs when a frame goes on screen as the poster, which `requestVideoFrameCallback` does not report. */
     onPosterFrame?: () => void;
     /** Call it before `peer` has a remote description. */

@@ -29,10 +29,11 @@ export async function countMedia(peer) {
     };
 }
 export class VideoOutput {
-    constructor(video, onPlaybackBlocked) {
+    constructor(video, onPlaybackBlocked, playsSound = true) {
         _VideoOutput_instances.add(this);
         this.video = video;
         this.onPlaybackBlocked = onPlaybackBlocked;
+        this.playsSound = playsSound;
         _VideoOutput_peer.set(this, void 0);
         /** Replaces the video of a closed connection. */
         _VideoOutput_stillTrack.set(this, void 0);
@@ -68,10 +69,12 @@ export class VideoOutput {
             __classPrivateFieldGet(this, _VideoOutput_instances, "m", _VideoOutput_watchPageLifecycle).call(this);
         else if (performance.now() > __classPrivateFieldGet(this, _VideoOutput_posterExpiry, "f"))
             __classPrivateFieldGet(this, _VideoOutput_instances, "m", _VideoOutput_keepLastFrame).call(this);
-        const tracks = peer.getReceivers().map((receiver) => receiver.track);
+        const tracks = peer.getReceivers().map((receiver) => receiver.track).filter(({ kind }) => this.playsSound || kind === "video");
         __classPrivateFieldGet(this, _VideoOutput_instances, "m", _VideoOutput_playTracks).call(this, tracks);
         __classPrivateFieldSet(this, _VideoOutput_peer, peer, "f");
         void __classPrivateFieldGet(this, _VideoOutput_instances, "m", _VideoOutput_showEarlyFrame).call(this, peer);
+        if (!this.playsSound)
+            return;
         // Statistics fail once the connection has closed.
         __classPrivateFieldGet(this, _VideoOutput_instances, "m", _VideoOutput_startAudioWithoutVideo).call(this, peer, tracks, isFirstPeer ? AUDIO_ONLY_PACKET_COUNT : 1).catch(() => { });
     }
