@@ -98,7 +98,7 @@ func (f *observedFlow) recordContent(now time.Time, content flowContent) {
 }
 
 // transactionPrefix is the part of a transaction ID that all copies of a request share.
-type transactionPrefix [10]byte
+type transactionPrefix [control.TransactionPrefixSize]byte
 
 // exchange is one join, resume or restart as seen at the link.
 type exchange struct {

@@ -35,6 +35,10 @@ func (c ConnectionID) GetShardSelector() byte { return byte(c >> 24) }
 // TransactionID is a STUN transaction ID. Its first byte is the shard selector.
 type TransactionID [12]byte
 
+// TransactionPrefixSize is the part of a TransactionID that all copies of a request share. A check, restart or probe
+// writes its send time into the rest, so that every answer gives an unambiguous round-trip sample.
+const TransactionPrefixSize = 10
+
 // NewTransactionID returns a random ID for a request on connection, which is 0 for a join, probe or resume.
 func NewTransactionID(connection ConnectionID) TransactionID {
 	var id TransactionID

@@ -20,9 +20,6 @@ const (
 	minRetransmitInterval = 30 * time.Millisecond
 	// tcpRetransmitInterval only covers a failed dial, because TCP repairs loss.
 	tcpRetransmitInterval = 500 * time.Millisecond
-	// timestampOffset is where a check, restart or probe writes its send time into the transaction ID, so
-	// that every answer gives an unambiguous round-trip sample.
-	timestampOffset = 10
 )
 
 // transaction is one request together with its retransmissions.
@@ -104,7 +101,7 @@ func (table *transactionTable) find(matches func(*transaction) bool) *transactio
 
 func (table *transactionTable) findByID(id control.TransactionID) *transaction {
 	return table.find(func(t *transaction) bool {
-		return [timestampOffset]byte(t.request.Transaction[:]) == [timestampOffset]byte(id[:])
+		return [control.TransactionPrefixSize]byte(t.request.Transaction[:]) == [control.TransactionPrefixSize]byte(id[:])
 	})
 }
 
@@ -165,7 +162,7 @@ func (table *transactionTable) transmit(now time.Time, output udpio.Output, t *t
 		t.connection.repeatHello(output, t.subject.Path)
 	}
 	if t.hasTimestamp() {
-		binary.BigEndian.PutUint16(t.request.Transaction[timestampOffset:], table.timestamp(now))
+		binary.BigEndian.PutUint16(t.request.Transaction[control.TransactionPrefixSize:], table.timestamp(now))
 	}
 	var buffer [udpio.MaxDatagramSize]byte
 	for _, payload := range payloads {
@@ -206,5 +203,5 @@ func (table *transactionTable) timestamp(now time.Time) uint16 {
 
 // measureRTT returns the time since the transmission whose timestamp is in id.
 func (table *transactionTable) measureRTT(now time.Time, id control.TransactionID) time.Duration {
-	return time.Duration(table.timestamp(now)-binary.BigEndian.Uint16(id[timestampOffset:])) * time.Millisecond
+	return time.Duration(table.timestamp(now)-binary.BigEndian.Uint16(id[control.TransactionPrefixSize:])) * time.Millisecond
 }

@@ -18,8 +18,6 @@ const (
 
 	// handledRequestCount is about the number of requests that a socket holds.
 	handledRequestCount = 4096
-	// transactionPrefixSize leaves out the send time that the SDK writes into each transmission's transaction ID.
-	transactionPrefixSize = 10
 )
 
 type backlogState uint8
@@ -44,7 +42,7 @@ type requestBacklog struct {
 
 // requestKey is equal for the copies and retransmissions of a request.
 type requestKey struct {
-	transaction [transactionPrefixSize]byte
+	transaction [control.TransactionPrefixSize]byte
 	// size separates the datagrams of one transaction, such as a join and its padding.
 	size uint16
 }
@@ -76,8 +74,8 @@ func (b *requestBacklog) admitRequest(now, receiveTime time.Time, request []byte
 	if b.handled == nil {
 		b.handled = new([handledRequestCount]handledRequest)
 	}
-	key := requestKey{[transactionPrefixSize]byte(request[control.STUNSelectorOffset:]), uint16(len(request))}
-	slot := &b.handled[(binary.BigEndian.Uint16(key.transaction[transactionPrefixSize-2:])+key.size)%handledRequestCount]
+	key := requestKey{[control.TransactionPrefixSize]byte(request[control.STUNSelectorOffset:]), uint16(len(request))}
+	slot := &b.handled[(binary.BigEndian.Uint16(key.transaction[control.TransactionPrefixSize-2:])+key.size)%handledRequestCount]
 	// The slot's time is in the future after a step of the wall clock.
 	if slot.key == key && receiveTime.UnixNano() < slot.time && slot.time <= now.UnixNano() {
 		return false
