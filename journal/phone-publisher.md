@@ -41,6 +41,10 @@ Checking all candidates would let TCP win the race after a short outage, and kee
 The second stays at 1 s, because one dead origin says nothing about the next. A reconnection uses the first 3 gateways, and one from each of 5 ranges of growing size.
 A list has no regions, so an even sample would usually miss the second nearest. The browser had both faults, and has both rules. Neither has run at the fleet's size.
 
+**Our first rule took real deaths for an overload.** It counted a reconnection as useless if its session met silence within 30 s. With an origin's death every 8 to 15 s, detection took 2, 4, 8 and 8 s, and viewers froze for 8 to 11 s.
+A late network shows itself by late answers before the silence, and a dying origin does not. So a session has now helped if its last 6 s had no answer later than half of the timeout. While late answers continue, the longer timeout stays, also beyond 30 s.
+The cost: a network that is timely except for stalls of over 1 s, which are over 6 s apart, causes a reconnection at each stall. Only an answer of the abandoned origin could tell that from a death.
+
 ## Fixed encoders after a dip
 
 A dip lowers the capacity estimate for several seconds, and the pacer then drained the backlog at 1.75 times the bitrate. Video that lags by 250 ms is now unpaced.

@@ -116,7 +116,7 @@ export abstract class Client<Options extends ClientOptions> {
     return true;
   }
   /** Returns the factor by which the silence of `connection` may exceed the usual limits. */
-  protected getSilenceFactor(_connection: Connection): number {
+  protected getSilenceFactor(_connection: Connection, _silenceMs: number): number {
     return 1;
   }
   /** Runs every POLL_INTERVAL_MS, after the statistics of the current connection, if any, have been read. */
@@ -363,7 +363,7 @@ export abstract class Client<Options extends ClientOptions> {
   /** Reports whether `silenceMs` means a fault. Before that, it starts the probes. */
   #checkSilence(connection: Connection, silenceMs: number): boolean {
     // A restart gets twice the timeout, because it includes an HTTP exchange.
-    const elapsedMs = Math.min(silenceMs, (performance.now() - this.#restartTime) / 2) / this.getSilenceFactor(connection);
+    const elapsedMs = Math.min(silenceMs, (performance.now() - this.#restartTime) / 2) / this.getSilenceFactor(connection, silenceMs);
     if (elapsedMs >= this.silenceTimeoutMs) return true;
     if (elapsedMs >= PROBE_SILENCE_MS) this.gateways.startProbes();
     if (elapsedMs < LOST_GATEWAY_SILENCE_MS) return false;

@@ -10,6 +10,7 @@ import { HostConnection } from "./host-connection.js";
 import { PublisherCues } from "./publisher-cues.js";
 import { selectEncodings, splitEncodings, updateEncoders } from "./renditions.js";
 import { ADMISSION_HEADER, type SignaledConnection } from "./signaled-connection.js";
+import { SilenceBackoff } from "./silence-backoff.js";
 import { SourceTracks, type TrackKind, type TrackState, listSenders } from "./source-tracks.js";
 
 export type { State, Statistics } from "./client.js";
@@ -22,8 +23,6 @@ export type { TrackKind, TrackState } from "./source-tracks.js";
 const SILENCE_TIMEOUT_MS = 2000;
 /** Half of the timeout, which applies once a gateway has answered a probe, is at least this many round trips. */
 const SILENCE_ROUND_TRIPS = 3;
-/** A reconnection has not helped if its session is replaced this soon too. Each such session in a row doubles the timeout. */
-const HELPFUL_DURATION_MS = 30_000;
 const MAX_SILENCE_FACTOR = 8;
 
 /** The start rendition's keyframe interval. The default renditions follow the track's size, which has no event, as often. */
@@ -70,9 +69,7 @@ export class Publisher extends Client<PublisherOptions> {
   #admitted?: SignaledConnection;
   /** The latest session that has connected. */
   #established?: SignaledConnection;
-  /** The sessions in a row that have ended in silence, and when the latest session began. */
-  #silenceCount = 0;
-  #adoptionTime = -Infinity;
+  readonly #backoff = new SilenceBackoff();
 
   constructor(options: PublisherOptions) {
     super(options, "whip", SILENCE_TIMEOUT_MS);
@@ -123,9 +120,7 @@ export class Publisher extends Client<PublisherOptions> {
   }
 
   protected override adoptConnection(connection: Connection): void {
-    if (performance.now() - this.#adoptionTime >= HELPFUL_DURATION_MS) this.#silenceCount = 0;
-    if (this.connection && this.state === "recovering") this.#silenceCount++;
-    this.#adoptionTime = performance.now();
+    this.#backoff.recordSession(performance.now(), this.connection !== undefined && this.state === "recovering");
     const renewAdmission = async (gateway: Gateway) => this.#admitted?.renewAdmission(this.buildShowUrl(gateway, "whip"));
     this.#renewalTimer ??= setInterval(() => this.gateways.send(renewAdmission).catch(() => {}), RENEWAL_INTERVAL_MS);
     void this.#cues.pollSession(connection);
@@ -141,10 +136,10 @@ export class Publisher extends Client<PublisherOptions> {
     this.#encoderTimer = setInterval(updateEncoder, ENCODER_UPDATE_INTERVAL_MS);
   }
 
-  protected override getSilenceFactor(connection: Connection): number {
-    const backoff = performance.now() - this.#adoptionTime < HELPFUL_DURATION_MS ? 2 ** (this.#silenceCount - 1) : 1;
+  protected override getSilenceFactor(connection: Connection, silenceMs: number): number {
+    const backoff = this.#backoff.recordSilence(performance.now(), silenceMs);
     const roundTripFactor = (SILENCE_ROUND_TRIPS * connection.roundTripTimeMs) / (SILENCE_TIMEOUT_MS / 2);
-    return Math.min(Math.max(1, backoff, roundTripFactor), MAX_SILENCE_FACTOR);
+    return Math.min(Math.max(backoff, roundTripFactor), MAX_SILENCE_FACTOR);
   }
 
   protected override createConnection(): SignaledConnection {

@@ -103,7 +103,7 @@ type Options struct {
 	// rejectsFallback ends a session with signaling.Session.IsFallback at its first datagram.
 	rejectsFallback bool
 	failover        failoverState
-	// silenceDoublingCount lengthens SilenceTimeout for the first helpfulDuration of a session.
+	// silenceDoublingCount lengthens SilenceTimeout until Client.hasHelped.
 	silenceDoublingCount int
 }
 
@@ -115,6 +115,8 @@ type Client struct {
 	layers         *layerSet
 	silenceTimeout time.Duration
 	silence        silenceDetector
+	// lateAnswerTime is when an answer last took over half of the timeout without its doublings.
+	lateAnswerTime time.Time
 	// gatewayIndex is that of the session's gateway in Options.listURLs.
 	gatewayIndex int
 	// probes began at probeTime, and is nil once the server has answered.
@@ -191,8 +193,7 @@ func (c *Client) HandleDatagram(now time.Time, path udpio.Path, datagram []byte)
 	feedbackCount := c.GetStatistics().FeedbackCount
 	c.Peer.HandleDatagram(now, path, datagram)
 	if !c.hasStarted() || c.GetStatistics().FeedbackCount > feedbackCount {
-		c.silence.recordAnswer()
-		c.probes = nil
+		c.recordAnswer(now)
 	} else {
 		c.silence.recordInput()
 		c.silence.isTCP = path.TCP
@@ -229,9 +230,26 @@ func (c *Client) Poll(now time.Time, output udpio.Output) time.Time {
 	return c.nextPollTime
 }
 
+func (c *Client) recordAnswer(now time.Time) {
+	if sendTime := c.silence.firstSendTime; !sendTime.IsZero() && now.Sub(sendTime) > c.getBaseSilenceTimeout()/2 {
+		c.lateAnswerTime = now
+	}
+	c.silence.recordAnswer()
+	c.probes = nil
+}
+
+// hasHelped reports whether the session has had no late answer in the helpfulDuration before now.
+func (c *Client) hasHelped(now time.Time) bool {
+	return min(now.Sub(c.createTime), now.Sub(c.lateAnswerTime)) >= helpfulDuration
+}
+
+func (c *Client) getBaseSilenceTimeout() time.Duration {
+	return max(c.silenceTimeout, silenceRoundTrips*c.GetStatistics().RTT)
+}
+
 func (c *Client) getSilenceTimeout(now time.Time) time.Duration {
-	timeout := max(c.silenceTimeout, silenceRoundTrips*c.GetStatistics().RTT)
-	if now.Sub(c.createTime) < helpfulDuration {
+	timeout := c.getBaseSilenceTimeout()
+	if !c.hasHelped(now) {
 		timeout = max(timeout, c.silenceTimeout<<c.layers.options.silenceDoublingCount)
 	}
 	return timeout

@@ -20,9 +20,9 @@ const (
 	stableDuration = 2 * time.Second
 	minRetryDelay  = 100 * time.Millisecond
 	maxRetryDelay  = 2 * time.Second
-	// A reconnection has not helped if its session ends in silence too, within helpfulDuration. Each such session in a
-	// row doubles the silence timeout, up to maxSilenceDoublingCount times. See journal/phone-publisher.md.
-	helpfulDuration         = 30 * time.Second
+	// A reconnection has helped if its origin has answered without lateness for helpfulDuration. Each session in a row that
+	// meets silence before that doubles the timeout, up to maxSilenceDoublingCount times. See journal/phone-publisher.md.
+	helpfulDuration         = 6 * time.Second
 	maxSilenceDoublingCount = 3
 )
 
@@ -97,7 +97,7 @@ func (r *Reconnection) RecordSession(client *Client, duration time.Duration, has
 		r.failureCount, r.failover.avoidedRegions = 1, nil
 		return
 	}
-	if duration >= helpfulDuration {
+	if client.hasHelped(cmp.Or(client.silence.firstSendTime, client.createTime.Add(duration))) {
 		r.silenceCount = 0
 	}
 	if client.hasStarted() {

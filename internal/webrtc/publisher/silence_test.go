@@ -70,7 +70,35 @@ func TestSilenceTimeoutDoublesWhileReconnectionsDoNotHelp(t *testing.T) {
 		if first != time.Duration(session.expectedSeconds)*time.Second || later != time.Second {
 			t.Errorf("session %d: the timeout is %v and later %v, expected %d s and 1 s", index, first, later, session.expectedSeconds)
 		}
-		reconnection.RecordSession(client, time.Duration(session.seconds)*time.Second, true)
+		duration := time.Duration(session.seconds) * time.Second
+		client.silence.recordSend(layers.now.Add(duration-first), first)
+		reconnection.RecordSession(client, duration, true)
+	}
+}
+
+func TestSilenceTimeoutTellsRepeatedDeathsFromALateNetwork(t *testing.T) {
+	layers := newUplinkSimulation(t, oneLayer, false, fastUplink, 1)
+	layers.runFor(time.Second)
+	for answerDelay, expectedSeconds := range map[time.Duration][]int{100 * millisecond: {1, 1, 1, 1, 1, 1}, 900 * millisecond: {1, 1, 2, 4, 8, 8}} {
+		var reconnection Reconnection
+		for index, seconds := range []int{7, 14, 7, 10, 7, 40} {
+			client := &Client{
+				session: &signaling.Session{}, layers: layers.sides[0].endpoint.(*layerSet), silenceTimeout: time.Second, createTime: layers.now,
+				err: ErrOriginSilent,
+			}
+			client.layers.options = reconnection.PrepareOptions(Options{})
+			deathTime := layers.now.Add(time.Duration(seconds) * time.Second)
+			for now := layers.now; now.Before(deathTime); now = now.Add(3 * time.Second) {
+				client.silence.recordSend(now, time.Second)
+				client.recordAnswer(now.Add(answerDelay))
+			}
+			timeout := client.getSilenceTimeout(deathTime)
+			if timeout != time.Duration(expectedSeconds[index])*time.Second {
+				t.Errorf("answerDelay = %v, session %d: timeout = %v, expected %d s", answerDelay, index, timeout, expectedSeconds[index])
+			}
+			client.silence.recordSend(deathTime, timeout)
+			reconnection.RecordSession(client, deathTime.Add(timeout).Sub(layers.now), true)
+		}
 	}
 }
 

@@ -55,7 +55,7 @@ export declare abstract class Client<Options extends ClientOptions> {
     /** Reports whether the end of the current session would interrupt media. */
     protected hasMedia(): boolean;
     /** Returns the factor by which the silence of `connection` may exceed the usual limits. */
-    protected getSilenceFactor(_connection: Connection): number;
+    protected getSilenceFactor(_connection: Connection, _silenceMs: number): number;
     /** Runs every POLL_INTERVAL_MS, after the statistics of the current connection, if any, have been read. */
     protected handlePoll(): void;
     get state(): State;

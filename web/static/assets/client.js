@@ -92,7 +92,7 @@ export class Client {
         return true;
     }
     /** Returns the factor by which the silence of `connection` may exceed the usual limits. */
-    getSilenceFactor(_connection) {
+    getSilenceFactor(_connection, _silenceMs) {
         return 1;
     }
     /** Runs every POLL_INTERVAL_MS, after the statistics of the current connection, if any, have been read. */
@@ -356,7 +356,7 @@ async function _Client_deletePrevious(previous) {
     __classPrivateFieldGet(this, _Client_instances, "m", _Client_setState).call(this, "connected", undefined, __classPrivateFieldGet(this, _Client_hasReportedError, "f"));
 }, _Client_checkSilence = function _Client_checkSilence(connection, silenceMs) {
     // A restart gets twice the timeout, because it includes an HTTP exchange.
-    const elapsedMs = Math.min(silenceMs, (performance.now() - __classPrivateFieldGet(this, _Client_restartTime, "f")) / 2) / this.getSilenceFactor(connection);
+    const elapsedMs = Math.min(silenceMs, (performance.now() - __classPrivateFieldGet(this, _Client_restartTime, "f")) / 2) / this.getSilenceFactor(connection, silenceMs);
     if (elapsedMs >= this.silenceTimeoutMs)
         return true;
     if (elapsedMs >= PROBE_SILENCE_MS)

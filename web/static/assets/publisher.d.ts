@@ -50,7 +50,7 @@ export declare class Publisher extends Client<PublisherOptions> {
     replaceTrack(track: MediaStreamTrack): Promise<void>;
     stop(error?: Error): void;
     protected adoptConnection(connection: Connection): void;
-    protected getSilenceFactor(connection: Connection): number;
+    protected getSilenceFactor(connection: Connection, silenceMs: number): number;
     protected createConnection(): SignaledConnection;
     protected addTransceivers(peer: RTCPeerConnection): void;
     protected hasAllTransceivers(peer: RTCPeerConnection): boolean;

@@ -10,7 +10,7 @@ var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (
     if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot read private member from an object whose class did not declare it");
     return kind === "m" ? f : kind === "a" ? f.call(receiver) : f ? f.value : state.get(receiver);
 };
-var _Publisher_instances, _Publisher_tracks, _Publisher_cues, _Publisher_participants, _Publisher_encoderTimer, _Publisher_renewalTimer, _Publisher_admitted, _Publisher_established, _Publisher_silenceCount, _Publisher_adoptionTime, _Publisher_updateSenders;
+var _Publisher_instances, _Publisher_tracks, _Publisher_cues, _Publisher_participants, _Publisher_encoderTimer, _Publisher_renewalTimer, _Publisher_admitted, _Publisher_established, _Publisher_backoff, _Publisher_updateSenders;
 import { Client } from "./client.js";
 import { callApp } from "./compatibility.js";
 import { StatusError } from "./connection.js";
@@ -19,6 +19,7 @@ import { HostConnection } from "./host-connection.js";
 import { PublisherCues } from "./publisher-cues.js";
 import { selectEncodings, splitEncodings, updateEncoders } from "./renditions.js";
 import { ADMISSION_HEADER } from "./signaled-connection.js";
+import { SilenceBackoff } from "./silence-backoff.js";
 import { SourceTracks, listSenders } from "./source-tracks.js";
 export { UnsupportedBrowserError } from "./compatibility.js";
 export { StatusError } from "./connection.js";
@@ -26,8 +27,6 @@ export { StatusError } from "./connection.js";
 const SILENCE_TIMEOUT_MS = 2000;
 /** Half of the timeout, which applies once a gateway has answered a probe, is at least this many round trips. */
 const SILENCE_ROUND_TRIPS = 3;
-/** A reconnection has not helped if its session is replaced this soon too. Each such session in a row doubles the timeout. */
-const HELPFUL_DURATION_MS = 30000;
 const MAX_SILENCE_FACTOR = 8;
 /** The start rendition's keyframe interval. The default renditions follow the track's size, which has no event, as often. */
 const ENCODER_UPDATE_INTERVAL_MS = 500;
@@ -47,9 +46,7 @@ export class Publisher extends Client {
         _Publisher_admitted.set(this, void 0);
         /** The latest session that has connected. */
         _Publisher_established.set(this, void 0);
-        /** The sessions in a row that have ended in silence, and when the latest session began. */
-        _Publisher_silenceCount.set(this, 0);
-        _Publisher_adoptionTime.set(this, -Infinity);
+        _Publisher_backoff.set(this, new SilenceBackoff());
         __classPrivateFieldSet(this, _Publisher_tracks, new SourceTracks(options.stream, (kind, state) => callApp(options.onTrackStateChange, kind, state)), "f");
         __classPrivateFieldSet(this, _Publisher_participants, new GuestGroup(this, this.stopSignal, {
             gateway: options.gateway,
@@ -93,12 +90,7 @@ export class Publisher extends Client {
     }
     adoptConnection(connection) {
         var _a;
-        var _b;
-        if (performance.now() - __classPrivateFieldGet(this, _Publisher_adoptionTime, "f") >= HELPFUL_DURATION_MS)
-            __classPrivateFieldSet(this, _Publisher_silenceCount, 0, "f");
-        if (this.connection && this.state === "recovering")
-            __classPrivateFieldSet(this, _Publisher_silenceCount, (_b = __classPrivateFieldGet(this, _Publisher_silenceCount, "f"), _b++, _b), "f");
-        __classPrivateFieldSet(this, _Publisher_adoptionTime, performance.now(), "f");
+        __classPrivateFieldGet(this, _Publisher_backoff, "f").recordSession(performance.now(), this.connection !== undefined && this.state === "recovering");
         const renewAdmission = async (gateway) => { var _a; return (_a = __classPrivateFieldGet(this, _Publisher_admitted, "f")) === null || _a === void 0 ? void 0 : _a.renewAdmission(this.buildShowUrl(gateway, "whip")); };
         (_a = __classPrivateFieldGet(this, _Publisher_renewalTimer, "f")) !== null && _a !== void 0 ? _a : __classPrivateFieldSet(this, _Publisher_renewalTimer, setInterval(() => this.gateways.send(renewAdmission).catch(() => { }), RENEWAL_INTERVAL_MS), "f");
         void __classPrivateFieldGet(this, _Publisher_cues, "f").pollSession(connection);
@@ -113,10 +105,10 @@ export class Publisher extends Client {
         clearInterval(__classPrivateFieldGet(this, _Publisher_encoderTimer, "f"));
         __classPrivateFieldSet(this, _Publisher_encoderTimer, setInterval(updateEncoder, ENCODER_UPDATE_INTERVAL_MS), "f");
     }
-    getSilenceFactor(connection) {
-        const backoff = performance.now() - __classPrivateFieldGet(this, _Publisher_adoptionTime, "f") < HELPFUL_DURATION_MS ? 2 ** (__classPrivateFieldGet(this, _Publisher_silenceCount, "f") - 1) : 1;
+    getSilenceFactor(connection, silenceMs) {
+        const backoff = __classPrivateFieldGet(this, _Publisher_backoff, "f").recordSilence(performance.now(), silenceMs);
         const roundTripFactor = (SILENCE_ROUND_TRIPS * connection.roundTripTimeMs) / (SILENCE_TIMEOUT_MS / 2);
-        return Math.min(Math.max(1, backoff, roundTripFactor), MAX_SILENCE_FACTOR);
+        return Math.min(Math.max(backoff, roundTripFactor), MAX_SILENCE_FACTOR);
     }
     createConnection() {
         return new HostConnection();
@@ -167,7 +159,7 @@ export class Publisher extends Client {
         return admitted;
     }
 }
-_Publisher_tracks = new WeakMap(), _Publisher_cues = new WeakMap(), _Publisher_participants = new WeakMap(), _Publisher_encoderTimer = new WeakMap(), _Publisher_renewalTimer = new WeakMap(), _Publisher_admitted = new WeakMap(), _Publisher_established = new WeakMap(), _Publisher_silenceCount = new WeakMap(), _Publisher_adoptionTime = new WeakMap(), _Publisher_instances = new WeakSet(), _Publisher_updateSenders = 
+_Publisher_tracks = new WeakMap(), _Publisher_cues = new WeakMap(), _Publisher_participants = new WeakMap(), _Publisher_encoderTimer = new WeakMap(), _Publisher_renewalTimer = new WeakMap(), _Publisher_admitted = new WeakMap(), _Publisher_established = new WeakMap(), _Publisher_backoff = new WeakMap(), _Publisher_instances = new WeakSet(), _Publisher_updateSenders = 
 /** An update fails on a connection that has closed, whose replacement gets the stream's tracks anyway. */
 async function _Publisher_updateSenders(connection = this.connection) {
     if (connection)
