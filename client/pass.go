@@ -20,6 +20,10 @@ func FetchPass(ctx context.Context, httpClient *http.Client, gatewayURL, show, t
 	if err := ids.ValidateShowName(show); err != nil {
 		return nil, err
 	}
+	token, err := cleanToken(token)
+	if err != nil {
+		return nil, err
+	}
 	request, err := newGatewayRequest(ctx, http.MethodPost, gatewayURL, "/v1/shows/"+show+"/passes")
 	if err != nil {
 		return nil, err

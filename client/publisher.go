@@ -39,6 +39,9 @@ func NewPublisher(options PublisherOptions) (*Publisher, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
+	if err := cleanTokenOptions(&options.Token, &options.RefreshToken); err != nil {
+		return nil, err
+	}
 	p := &Publisher{options: options, statistics: PublisherStatistics{State: PublisherIdle}, getClockOrigin: newClockOrigin()}
 	if options.OnTargetBitrate != nil && len(options.Layers) > 0 {
 		ranges, err := options.listBitrateRanges()

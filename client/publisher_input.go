@@ -13,22 +13,45 @@ import (
 	"github.com/liverelay/liverelay/internal/webrtc/publisher"
 )
 
-// maxAudioPacketSize fits a datagram. It is 460 kbit/s at 20 ms.
-const maxAudioPacketSize = 1150
+const (
+	// maxAudioPacketSize fits a datagram. It is 460 kbit/s at 20 ms.
+	maxAudioPacketSize = 1150
+	// A capture time that advances by maxClockJump more than the real time is an outlier, until the next one confirms it.
+	maxClockJump = 2 * time.Second
+)
 
 // trackClock checks the capture times of one track. mutex also keeps the track's frames in that order.
 type trackClock struct {
 	mutex      sync.Mutex
-	hasFrame   bool
-	latestTime time.Duration
+	frameCount int
+	// latest was accepted. outlier is the previous frame if that was refused for its jump, and otherwise zero.
+	latest, outlier clockReading
+}
+
+type clockReading struct {
+	captureTime time.Duration
+	writeTime   time.Time
+}
+
+// measureJump returns how much more than the real time the capture time has advanced since earlier.
+func (r clockReading) measureJump(earlier clockReading) time.Duration {
+	return r.captureTime - earlier.captureTime - r.writeTime.Sub(earlier.writeTime)
 }
 
 // advance requires mutex.
 func (c *trackClock) advance(captureTime time.Duration) error {
-	if c.hasFrame && captureTime <= c.latestTime {
-		return fmt.Errorf("captureTime is %v, expected more than the previous %v", captureTime, c.latestTime)
+	reading, outlier := clockReading{captureTime, time.Now()}, c.outlier
+	c.outlier = clockReading{}
+	switch jump := reading.measureJump(c.latest); {
+	case c.frameCount == 0:
+	case c.frameCount == 1 && jump < -maxClockJump && captureTime < c.latest.captureTime: // The first frame was the outlier.
+	case captureTime <= c.latest.captureTime:
+		return fmt.Errorf("captureTime is %v, expected more than the previous %v", captureTime, c.latest.captureTime)
+	case jump > maxClockJump && (outlier.writeTime.IsZero() || reading.measureJump(outlier).Abs() > maxClockJump):
+		c.outlier = reading
+		return fmt.Errorf("captureTime is %v, which has jumped ahead by %v, expected at most %v", captureTime, jump, maxClockJump)
 	}
-	c.hasFrame, c.latestTime = true, captureTime
+	c.frameCount, c.latest = c.frameCount+1, reading
 	return nil
 }
 

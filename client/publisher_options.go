@@ -12,6 +12,7 @@ import (
 	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/webrtc/publisher"
+	"github.com/liverelay/liverelay/internal/webrtc/rtpmedia"
 )
 
 const (
@@ -142,6 +143,9 @@ func (o *PublisherOptions) validate() error {
 	}
 	if o.OnParticipantVideo != nil && o.OnParticipantsChange == nil {
 		return errors.New("OnParticipantVideo is set, expected OnParticipantsChange too")
+	}
+	if size := o.MaxPacketSize; size != 0 && (size < rtpmedia.MinHostPacketSize || size > rtpmedia.MaxHostPacketSize) {
+		return fmt.Errorf("MaxPacketSize is %d bytes, expected %d to %d", size, rtpmedia.MinHostPacketSize, rtpmedia.MaxHostPacketSize)
 	}
 	return ids.ValidateShowName(o.Show)
 }

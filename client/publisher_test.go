@@ -21,6 +21,7 @@ func newPublisherOptions(layers ...Layer) PublisherOptions {
 func TestNewPublisherNamesTheWrongOption(t *testing.T) {
 	for expected, options := range map[string]PublisherOptions{
 		"no gateway URL":       {Show: "show", HasAudio: true},
+		"MaxPacketSize is 5 ":  {Gateways: []string{"https://gateway.invalid"}, Show: "show", HasAudio: true, MaxPacketSize: 5},
 		"got 0 layers":         newPublisherOptions(),
 		"got 5 layers":         newPublisherOptions(make([]Layer, 5)...),
 		"MaxBitrate is 2000,":  newPublisherOptions(Layer{MaxBitrate: 2000}),
@@ -147,4 +148,35 @@ func TestPublisherReachesAnIPv4OriginThroughANAT64(t *testing.T) {
 			t.Errorf("the datagram went to %v, expected %v", conn.latestPath.Remote, expected)
 		}
 	})
+}
+
+func TestOneWrongCaptureTimeDoesNotBlockItsTrack(t *testing.T) {
+	const hour = time.Hour
+	for name, test := range map[string]struct {
+		offsets []time.Duration
+		// refusedIndex is -1 if all packets are accepted.
+		refusedIndex int
+	}{
+		"an outlier":          {[]time.Duration{0, 0, hour, 0, 0}, 2},
+		"a first outlier":     {[]time.Duration{hour, 0, 0, 0}, -1},
+		"a lasting jump":      {[]time.Duration{0, 0, hour, hour, hour}, 2},
+		"a small jump":        {[]time.Duration{0, 0, time.Second, time.Second}, -1},
+		"an outlier backward": {[]time.Duration{0, 0, -hour, 0}, 2},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			options := newPublisherOptions()
+			options.HasAudio = true
+			publisher, err := NewPublisher(options)
+			if err != nil {
+				t.Fatal(err)
+			}
+			startTime := time.Now()
+			for index, offset := range test.offsets {
+				time.Sleep(5 * time.Second) // A pause is no jump.
+				if err := publisher.WriteAudio([]byte{0xf8}, time.Since(startTime)+offset); (err != nil) != (index == test.refusedIndex) {
+					t.Errorf("%s: packet %d: err = %v, expected an error only for packet %d", name, index, err, test.refusedIndex)
+				}
+			}
+		})
+	}
 }

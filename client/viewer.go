@@ -84,6 +84,9 @@ func New(options Options) (*Viewer, error) {
 	if err := ids.ValidateShowName(options.Show); err != nil {
 		return nil, err
 	}
+	if err := cleanTokenOptions(&options.Token, &options.RefreshToken); err != nil {
+		return nil, err
+	}
 	if err := options.validatePlayback(); err != nil {
 		return nil, err
 	}

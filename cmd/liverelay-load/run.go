@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/multihost"
@@ -117,7 +118,7 @@ func (c *runCommand) buildOptions() (options runner.Options, err error) {
 		return options, err
 	}
 	if c.WHIPURL != "" {
-		options.External = &runner.ExternalServer{WHIPURL: c.WHIPURL, WHEPURL: c.WHEPURL, Token: c.Token, CAFile: c.CAFile, ProcessIDs: c.ServerPID}
+		options.External = &runner.ExternalServer{WHIPURL: c.WHIPURL, WHEPURL: c.WHEPURL, Token: strings.TrimSpace(c.Token), CAFile: c.CAFile, ProcessIDs: c.ServerPID}
 		return options, nil
 	}
 	options.Executable, err = findLiverelay(c.Liverelay)

@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"testing"
@@ -72,9 +73,11 @@ type uplinkSimulation struct {
 	isBlocked  bool
 	// isFirstLayerStopped omits that layer's video and the audio.
 	isFirstLayerStopped bool
-	bitrates            []int
-	pauseCount          int
-	tracks              [media.TrackCount]phoneencoder.Track
+	// changeFrame, if set, receives each encoded frame.
+	changeFrame func(layer int, frame *media.Frame)
+	bitrates    []int
+	pauseCount  int
+	tracks      [media.TrackCount]phoneencoder.Track
 }
 
 // newUplinkSimulation fixes the encoders at their maximum unless isAdaptive.
@@ -146,6 +149,9 @@ func (s *uplinkSimulation) runFor(duration time.Duration) (startTime time.Time) 
 			side.datagrams = nil
 		}
 		s.encoder.EncodeFrames(s.now, func(layer int, frame *media.Frame) {
+			if s.changeFrame != nil {
+				s.changeFrame(layer, frame)
+			}
 			if layer > 0 || !s.isFirstLayerStopped {
 				s.queues[layer].WriteFrame(frame)
 			}
@@ -305,5 +311,36 @@ func TestFailedResumptionsKeepTheSoundLive(t *testing.T) {
 	s.runFor(2 * time.Minute)
 	if delay := s.tracks[media.AudioTrack].GetDelay(1); delay > 1500*millisecond || s.pauseCount < 2 || s.pauseCount > 8 {
 		t.Errorf("the audio took up to %v with %d pauses, expected 1.5 s and 2 to 8", delay, s.pauseCount)
+	}
+}
+
+// growKeyframes adds size bytes to the next count keyframes of the first layer.
+func (s *uplinkSimulation) growKeyframes(count, size int) {
+	s.changeFrame = func(layer int, frame *media.Frame) {
+		if layer == 0 && frame.Track.IsVideo() && frame.Keyframe && count > 0 {
+			// The copy of the frame's end keeps the label last.
+			frame.Data, count = slices.Concat(frame.Data, bytes.Repeat([]byte{0xaa}, size), frame.Data[len(frame.Data)-32:]), count-1
+		}
+	}
+}
+
+func TestOversizedKeyframeDoesNotBlockItsLayer(t *testing.T) {
+	s := newUplinkSimulation(t, []BitrateRange{{100_000, 300_000}}, true, fastUplink, 1)
+	s.runFor(5 * time.Second)
+	for range 2 {
+		s.growKeyframes(1, 2_000_000)
+		if frameCount := len(s.tracks[media.FirstVideoTrack].Since(s.runFor(10 * time.Second))); frameCount < 280 {
+			t.Errorf("%d frames have arrived in 10 s, expected at least 280", frameCount)
+		}
+	}
+}
+
+func TestEncoderWithOnlyOversizedKeyframesHasVideo(t *testing.T) {
+	s := newUplinkSimulation(t, []BitrateRange{{30_000, 30_000}}, true, fastUplink, 1)
+	s.runFor(5 * time.Second)
+	s.growKeyframes(1000, s.sides[link.Downlink].endpoint.(*layerSet).options.RateController.GetBitrate()/2)
+	s.runFor(5 * time.Second)
+	if frameCount := len(s.tracks[media.FirstVideoTrack].Since(s.runFor(20 * time.Second))); frameCount == 0 {
+		t.Error("no frame has arrived in 20 s, expected the keyframes")
 	}
 }

@@ -8,8 +8,13 @@ import (
 	"github.com/liverelay/liverelay/internal/support/deque"
 )
 
-// maxBacklogDelay lets the backlog of a keyframe and a short outage drain, which costs viewers less than a discard.
-const maxBacklogDelay = time.Second
+const (
+	// maxBacklogDelay lets the backlog of a keyframe and a short outage drain, which costs viewers less than a discard.
+	maxBacklogDelay = time.Second
+	// A frame that has started blocks its layer. So it is oversized if it takes over maxTransferDuration at the uplink's
+	// estimate. A usual keyframe stays below that after the rate has fallen to a tenth.
+	maxTransferDuration = 3 * time.Second
+)
 
 // videoBacklog holds the frames of one adaptive layer that wait for the pacer. Audio never waits.
 type videoBacklog struct {
@@ -19,16 +24,24 @@ type videoBacklog struct {
 	frames     deque.Deque[*media.Frame]
 	// needsKeyframe is true from a discarded frame to the next keyframe.
 	needsKeyframe bool
+	// acceptsOversized is true from the discard of an oversized frame to the next keyframe of a usual size. An encoder
+	// that makes only oversized keyframes would otherwise have no video.
+	acceptsOversized bool
 }
 
 func (b *videoBacklog) addFrame(frame *media.Frame) {
+	isOversized := 8*float64(len(frame.Data)) > maxTransferDuration.Seconds()*float64(b.controller.GetBitrate())
 	switch {
 	case b.index >= b.controller.layerCount:
 		b.needsKeyframe = true
 	case b.needsKeyframe && !frame.Keyframe:
 		b.source.RequestKeyframe()
+	case isOversized && !b.acceptsOversized:
+		b.needsKeyframe, b.acceptsOversized = true, true
+		b.source.RequestKeyframe()
 	default:
 		b.needsKeyframe = false
+		b.acceptsOversized = b.acceptsOversized && (isOversized || !frame.Keyframe)
 		b.frames.PushBack(frame)
 		return
 	}
