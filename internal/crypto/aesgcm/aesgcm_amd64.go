@@ -15,6 +15,9 @@ import (
 const (
 	nonceSize = 12
 	tagSize   = 16
+	// shortHeaderSize is the additional data of SRTP without extensions. Its caller has just written it, and a vector
+	// load would wait for that and all earlier stores.
+	shortHeaderSize = 12
 	// powerCount is the number of blocks that share one reduction.
 	powerCount = 16
 )
@@ -46,7 +49,7 @@ type vectorGCM struct {
 func expandKey(key *[KeySize]byte, roundKeys *[11]block)
 
 // cryptAndHash encrypts or decrypts source from counter firstCounter+1, and writes the tag of the
-// ciphertext. state is the hash of additionalSize bytes of additional data.
+// ciphertext. state is the hash of additionalSize bytes of additional data, or at shortHeaderSize that data itself.
 //
 //go:noescape
 func cryptAndHash(gcm *vectorGCM, nonce *[nonceSize]byte, firstCounter uint32, isSealing bool, state *fieldElement, tag *block, destination, source []byte, additionalSize int)
@@ -94,7 +97,11 @@ func (g *vectorGCM) cryptMessage(
 	nonce *[nonceSize]byte, firstCounter uint32, isSealing bool, tag *block, destination, source, additionalData []byte,
 ) {
 	var state fieldElement
-	g.hashData(&state, additionalData)
+	if hasAVX512 && len(additionalData) == shortHeaderSize {
+		state = fieldElement{high: binary.BigEndian.Uint64(additionalData), low: uint64(binary.BigEndian.Uint32(additionalData[8:])) << 32}
+	} else {
+		g.hashData(&state, additionalData)
+	}
 	if hasAVX512 {
 		cryptAndHash(g, nonce, firstCounter, isSealing, &state, tag, destination, source, len(additionalData))
 	} else {

@@ -231,9 +231,17 @@ TEXT ·cryptAndHash(SB), NOSPLIT, $0-96
 	NEGL BX
 	KMOVW BX, K2
 	MOVQ state+24(FP), AX
-	VMOVDQU (AX), X11
+	VMOVQ (AX), X11 // A wider load than the caller's stores would wait for all earlier stores.
+	VPINSRQ $1, 8(AX), X11, X11
 	MOVQ gcm+0(FP), AX
 	LEAQ vectorGCM_powers(AX), R9
+	CMPQ additionalSize+88(FP), $const_shortHeaderSize
+	JNE hashed
+	CLEAR_SUMS
+	MULTIPLY(Z11, 240)
+	REDUCE
+
+hashed:
 	MOVQ destination_base+40(FP), DI
 	MOVQ source_base+64(FP), SI
 	MOVQ source_len+72(FP), CX

@@ -12,7 +12,7 @@ import (
 
 // verifiedAssemblyHash is the SHA-256 of the assembly that last passed this package's tests on a processor
 // that executes it.
-const verifiedAssemblyHash = "ddb3be1d561b9540a40eb160030e3656bc86075daae36d2e21c1a4b1bf6f9f13"
+const verifiedAssemblyHash = "3aae5bb2056555c42c06313988561f0a0c6f103c49438d3c0f0136a96bd348fe"
 
 // Other processors skip the comparison with the standard library, so they must not pass a changed assembly file.
 func TestAssemblyIsTheVerifiedVersion(t *testing.T) {

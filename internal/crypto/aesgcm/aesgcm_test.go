@@ -43,6 +43,7 @@ func TestEverySizeMatchesTheStandardLibrary(t *testing.T) {
 	}
 	for size := range 4400 { // Beyond 4,064 bytes the counter carries into its second byte.
 		requireStandardResults(t, (*[KeySize]byte)(drawBytes(KeySize)), drawBytes(12), drawBytes(size), drawBytes(size*7%601))
+		requireStandardResults(t, (*[KeySize]byte)(drawBytes(KeySize)), drawBytes(12), drawBytes(size), drawBytes(12)) // An RTP header.
 	}
 }
 

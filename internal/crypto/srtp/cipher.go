@@ -98,8 +98,10 @@ func newBlock(key [keySize]byte) cipher.Block {
 
 // writeNonce writes salt XOR (SSRC, 48-bit index), aligned at the end of salt.
 func writeNonce(nonce, salt []byte, ssrc uint32, index transport.PacketIndex) {
-	offset := len(salt) - 10
-	copy(nonce, salt[:offset])
-	binary.BigEndian.PutUint16(nonce[offset:], binary.BigEndian.Uint16(salt[offset:])^uint16(ssrc>>16))
-	binary.BigEndian.PutUint64(nonce[offset+2:], binary.BigEndian.Uint64(salt[offset+2:])^(uint64(ssrc)<<48|uint64(index)))
+	offset := len(salt) - gcmSaltSize
+	if offset > 0 {
+		copy(nonce, salt[:offset])
+	}
+	binary.BigEndian.PutUint32(nonce[offset:], binary.BigEndian.Uint32(salt[offset:])^ssrc>>16)
+	binary.BigEndian.PutUint64(nonce[offset+4:], binary.BigEndian.Uint64(salt[offset+4:])^(uint64(ssrc)<<48|uint64(index)))
 }

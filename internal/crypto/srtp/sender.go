@@ -88,21 +88,20 @@ func (s *Sender) WriteRTP(header transport.RTPHeader, payload []byte) transport.
 	if packet == nil {
 		return index
 	}
-	packet[0] = version2
+	flags, payloadType := uint64(version2), header.PayloadType&^markerFlag
 	if hasCSRC {
-		packet[0] |= 1 // The CSRC count.
+		flags |= 1 // The CSRC count.
 		binary.BigEndian.PutUint32(packet[RTPHeaderSize:], s.CSRC)
 	}
 	if len(header.Extension) > 0 {
-		packet[0] |= extensionFlag
+		flags |= extensionFlag
 		copy(packet[headerSize-len(header.Extension):], header.Extension)
 	}
-	packet[1] = header.PayloadType &^ markerFlag
 	if header.Marker {
-		packet[1] |= markerFlag
+		payloadType |= markerFlag
 	}
-	binary.BigEndian.PutUint16(packet[2:], uint16(index))
-	binary.BigEndian.PutUint32(packet[4:], header.Timestamp)
+	// The cipher reads the header in these two words, which the processor can then forward.
+	binary.BigEndian.PutUint64(packet, flags<<56|uint64(payloadType)<<48|uint64(uint16(index))<<32|uint64(header.Timestamp))
 	binary.BigEndian.PutUint32(packet[8:], header.SSRC)
 	s.master.getRTPCipher().sealRTP(packet, headerSize, payload, header.SSRC, index)
 	return index

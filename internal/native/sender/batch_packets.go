@@ -66,7 +66,8 @@ func (s *Sender) sendAudioPacket(
 		if id != firstID+uint16(packet.transferCount) || len(payload)+int(t.datagramSize) > sizeLimit {
 			break
 		}
-		payload = append(payload, t.getChunk(s.takeShard(now, t))...)
+		index, _ := s.takeShards(now, t, 1)
+		payload = append(payload, t.getChunk(index)...)
 		packet.transferCount++
 	}
 	payload, uncopiedID, hasAllCopies := s.appendAudioCopies(now, payload, firstID-1, sizeLimit)

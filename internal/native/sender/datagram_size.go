@@ -33,13 +33,13 @@ type datagramSizer struct {
 
 func newDatagramSizer() datagramSizer { return datagramSizer{size: udpio.MaxDatagramSize} }
 
-// recordPacket takes reported packets in order. After an outage, the next large arrival undoes a wrong verdict.
+// recordPacket takes reported packets in order, except lost probes. After an outage, the next large arrival undoes a wrong verdict.
 func (d *datagramSizer) recordPacket(now time.Duration, packet *sentPacket, isReceived bool) {
 	switch {
 	case packet.size < d.size:
 	case isReceived:
 		d.size, d.lostCount = packet.size, 0
-	case packet.kind == kindProbe || d.size == udpio.SafeDatagramSize:
+	case d.size == udpio.SafeDatagramSize:
 	case d.lostCount+1 < blackHoleLossCount:
 		d.lostCount++
 	default:

@@ -38,12 +38,18 @@ func (t *transfer) scheduleShards(extraCount int) {
 	t.dueCount = uint8(t.getDeficit() + min(extraCount, int(t.shardCount-t.dataCount)))
 }
 
-// takeShard returns the next due shard. Data comes before parity, which the receiver has to decode.
-func (t *transfer) takeShard() (index int) {
-	index = t.used.FindFirstAbsent()
-	t.used.Add(index)
-	t.dueCount--
-	return index
+// takeShards returns the next due shards, which are consecutive. Data comes before parity, which the receiver has to
+// decode. The last data shard comes alone, because a bundle's may be shorter.
+func (t *transfer) takeShards(maxCount int) (first, count int) {
+	first, lastData := t.used.FindFirstAbsent(), int(t.dataCount)-1
+	if first <= lastData {
+		maxCount = min(maxCount, max(lastData-first, 1))
+	}
+	for ; count < maxCount && !t.used.Contains(first+count); count++ {
+		t.used.Add(first + count)
+	}
+	t.dueCount -= uint8(count)
+	return first, count
 }
 
 // getChunk returns the payload for a shard of a single frame.

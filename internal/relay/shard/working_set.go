@@ -13,11 +13,20 @@ type workingSets struct {
 	feedback    prefetch.WorkingSet
 }
 
-// PrefetchForFeedback starts loading the state that a datagram of the session and the following poll will use.
+// PrefetchForFeedback starts loading the state that a datagram of the session will use. Unless the session is an SDK
+// viewer's, whose feedback seldom needs a poll, that includes the state of a poll.
 func (s *Session) PrefetchForFeedback() {
-	s.workingSets.feedback.Load()
-	s.workingSets.poll.Load()
+	if s.workingSets.feedback.Load(); s.Kind != KindSDK {
+		s.workingSets.poll.Load()
+	}
 	s.workingSets.hadFeedback = true
+}
+
+// AddOwnState adds the fields of the Session that each poll uses.
+func (s *Session) AddOwnState(set *prefetch.WorkingSet) {
+	prefetch.AddFields(set, &s.holdEndTime, &s.isConversation)
+	prefetch.AddFields(set, &s.feed, &s.firstPollTime)
+	prefetch.AddValue(set, &s.Kind)
 }
 
 // updateWorkingSets runs after a poll.
@@ -39,6 +48,7 @@ func prefetchDueSessions(wheel *timerwheel.Wheel[*Session]) {
 		first.Value.workingSets.poll.Load()
 	}
 	if second != nil {
-		prefetch.Load(second.Value)
+		prefetch.Load(&second.Value.workingSets.poll)
+		prefetch.Load(second)
 	}
 }

@@ -49,6 +49,17 @@ func (w *WorkingSet) AddPrefix(pointer any, size uintptr) {
 	}
 }
 
+// AddValue is Add without reflection.
+func AddValue[T any](set *WorkingSet, value *T) {
+	set.addRegion(uintptr(unsafe.Pointer(value)), unsafe.Sizeof(*value))
+}
+
+// AddFields adds the fields of one struct from *first through *last.
+func AddFields[First, Last any](set *WorkingSet, first *First, last *Last) {
+	start := uintptr(unsafe.Pointer(first))
+	set.addRegion(start, uintptr(unsafe.Pointer(last))+unsafe.Sizeof(*last)-start)
+}
+
 // AddSlice adds the elements of values to set.
 func AddSlice[T any](set *WorkingSet, values []T) {
 	if len(values) > 0 {

@@ -35,7 +35,8 @@ func (t *Timer[T]) appendTo(list *Timer[T]) {
 	list.previous.next, list.previous = t, t
 }
 
-// Wheel is a hashed timing wheel. Each slot is a circular list behind a sentinel.
+// Wheel is a hashed timing wheel. Each slot is a circular list behind a sentinel, whose tick is at least
+// that of its timers.
 type Wheel[T any] struct {
 	start time.Time
 	// tick is the latest tick whose timers have moved to expired.
@@ -71,6 +72,7 @@ func (w *Wheel[T]) Schedule(timer *Timer[T], deadline time.Time) {
 		slot.previous, slot.next = slot, slot
 	}
 	timer.appendTo(slot)
+	slot.tick = max(slot.tick, timer.tick)
 }
 
 // Expire makes the timer due at once. A timer that is already due keeps its order.
@@ -122,6 +124,12 @@ func (w *Wheel[T]) Advance(now time.Time) {
 			return
 		}
 		slot := &w.slots[w.tick%slotCount]
+		if first, last := slot.next, slot.previous; slot.tick <= w.tick && first != slot {
+			// All are due, and reading each would miss the CPU's caches.
+			first.previous, last.next = w.expired.previous, &w.expired
+			w.expired.previous.next, w.expired.previous = first, last
+			slot.previous, slot.next = slot, slot
+		}
 		for timer := slot.next; timer != slot; {
 			next := timer.next
 			if timer.tick <= w.tick {
