@@ -92,7 +92,7 @@ func (v *Viewer) configureFollower(config *viewer.Config) {
 	if v.follower == nil {
 		return
 	}
-	config.History = nil
+	config.History, config.Policy.IsConversation = nil, v.follower.leader == nil
 	if leader := v.follower.leader; leader != nil {
 		if latest := leader.getLeadership(); latest.region == v.regionNames[0] {
 			config.Start = latest.start
@@ -112,6 +112,13 @@ func (v *Viewer) steerEngine() {
 			v.engine.FollowPresentation(*presentation)
 		}
 	}
+}
+
+func (g *guestGroup) notifyNetworkChange() {
+	g.forEachViewer((*Viewer).NotifyNetworkChange)
+	g.allocatorMutex.Lock()
+	defer g.allocatorMutex.Unlock()
+	g.allocator.ForgetLink()
 }
 
 func (g *guestGroup) allocateLink(ctx context.Context) {

@@ -66,7 +66,7 @@ func NewPublisher(options PublisherOptions) (*Publisher, error) {
 		inner.OnCue = p.fireCue
 	}
 	if options.OnParticipantsChange != nil {
-		inner.OnGuests = p.applyParticipants
+		inner.OnGuests, inner.IsInConversation = p.applyParticipants, p.participants.isPlaying
 	}
 	for index := range max(len(options.Layers), 1) {
 		queue := publisher.NewFrameQueue(options.HasAudio && index == 0, func() { p.requestKeyframe(index) })
@@ -147,7 +147,7 @@ func (p *Publisher) updateStatistics(connection *publisher.Client) {
 // system reports a change. Without the call, recovery starts only after the origin's feedback stops.
 func (p *Publisher) NotifyNetworkChange() {
 	p.inner.NotifyNetworkChange()
-	p.participants.forEachViewer((*Viewer).NotifyNetworkChange)
+	p.participants.notifyNetworkChange()
 }
 
 // GetStatistics returns a snapshot.

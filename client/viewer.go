@@ -246,7 +246,7 @@ func (v *Viewer) startEngine(ctx context.Context, now time.Time) {
 func (v *Viewer) NotifyNetworkChange() {
 	v.isNetworkChanged.Store(true)
 	v.wakeLoop()
-	v.guests.forEachViewer((*Viewer).NotifyNetworkChange)
+	v.guests.notifyNetworkChange()
 }
 
 // RequestKeyframe asks the host and the guests for a video keyframe, for example after a decoder reset. Some encoders

@@ -176,7 +176,7 @@ func measureGuestDelays(t *testing.T, parameters link.Parameters, usesMobile boo
 
 func TestMeasureGuestsOnANarrowLink(t *testing.T) {
 	skipUnlessMeasuringGuests(t)
-	const settlingDuration, duration = 8 * time.Second, 30 * time.Second
+	const settlingDuration, duration = 5 * time.Second, 30 * time.Second
 	for _, kbps := range []float64{1000, 2000, 5000} {
 		for _, guestCount := range []int{0, 4} {
 			t.Run(fmt.Sprintf("%v/%d", kbps, guestCount), func(t *testing.T) {

@@ -9,19 +9,28 @@ import (
 
 const (
 	// usableShare of the link leaves room for keyframes and repairs.
-	usableShare = 0.8
+	usableShare = 0.9
+	// hostShare exceeds it, because the host's sender keeps a margin of its own.
+	hostShare = 0.95
+	// A sender's estimate rises without evidence on an idle link, so the capacity follows it by at most this share a second.
+	maxCapacityGrowth = 0.08
 	// minAudioBitrate is reserved for a session's sound, with its headers, even before that flows.
 	minAudioBitrate = 80_000
 	// A guest's picture is first assumed to need firstNeed. If no rendition fits its cap for trialDuration, it needs
 	// needGrowth times that cap. This is forgotten after needLifetime.
-	firstNeed     = 250_000
+	firstNeed     = 300_000
 	needGrowth    = 1.5
 	trialDuration = 1500 * time.Millisecond
 	needLifetime  = 30 * time.Second
 	// videoTimeout without a frame means that a session has no picture.
 	videoTimeout = 1200 * time.Millisecond
 	// A picture that flows keeps its turn down to keepShare of its need.
-	keepShare = 0.85
+	keepShare = 0.75
+	// A picture starts only below maxStartQueueDelay. It starts startInterval after the previous one, unless the link has room
+	// for ampleFactor times its need.
+	maxStartQueueDelay = 60 * time.Millisecond
+	startInterval      = time.Second
+	ampleFactor        = 6
 	// hostStartDuration lets the host's first frames measure the link.
 	hostStartDuration = 400 * time.Millisecond
 	// A queue of maxQueueDelay that no frame escapes lowers the guests' pictures to backoffFactor of their bitrate, at most
@@ -29,7 +38,7 @@ const (
 	maxQueueDelay    = 150 * time.Millisecond
 	backoffFactor    = 0.5
 	backoffInterval  = time.Second
-	recoveryInterval = 8 * time.Second
+	recoveryInterval = 10 * time.Second
 	// defaultCapacity applies until a sender has stated its estimate.
 	defaultCapacity = 2_000_000
 )
@@ -52,7 +61,8 @@ type Usage struct {
 
 // demand is what an Allocator has learned about a guest's picture.
 type demand struct {
-	need int
+	need   int
+	hasCap bool
 	// raiseTime is when need last rose. trialTime is since when the guest has had a cap and no picture, or zero.
 	raiseTime, trialTime time.Time
 }
@@ -63,6 +73,11 @@ type Allocator struct {
 	// limit, unless it is 0, bounds the guests' pictures since the link was full. It last changed at limitTime.
 	limit     int
 	limitTime time.Time
+	// startTime is when the latest picture got its cap.
+	startTime time.Time
+	// capacity is 0 until a sender has stated its estimate. It applies at capacityTime.
+	capacity     int
+	capacityTime time.Time
 }
 
 // PickLowerCap returns the lower of two caps, where 0 is none.
@@ -88,9 +103,10 @@ func (a *Allocator) Allocate(now time.Time, host *Usage, guests []Usage) (hostCa
 	if host != nil {
 		capacity, soundBitrate, queueDelay = cmp.Or(host.Capacity, capacity), soundBitrate+host.AudioBitrate, min(queueDelay, host.QueueDelay)
 	}
-	budget := int(usableShare*float64(cmp.Or(capacity, defaultCapacity))) - soundBitrate
+	linkBitrate := float64(cmp.Or(a.updateCapacity(now, capacity), defaultCapacity))
+	budget := int(usableShare*linkBitrate) - soundBitrate
 	if host != nil {
-		hostCap, budget = max(budget, 1), budget-host.VideoBitrate
+		hostCap, budget = max(int(hostShare*linkBitrate)-soundBitrate, 1), budget-host.VideoBitrate
 		if host.Age < hostStartDuration {
 			budget = 0
 		}
@@ -99,7 +115,16 @@ func (a *Allocator) Allocate(now time.Time, host *Usage, guests []Usage) (hostCa
 	if a.limit > 0 {
 		budget = min(budget, a.limit)
 	}
-	return hostCap, a.divideBudget(now, guests, budget)
+	return hostCap, a.divideBudget(now, guests, budget, queueDelay <= maxStartQueueDelay)
+}
+
+// ForgetLink follows a change of network.
+func (a *Allocator) ForgetLink() { a.capacity, a.limit = 0, 0 }
+
+func (a *Allocator) updateCapacity(now time.Time, estimate int) int {
+	growth := 1 + maxCapacityGrowth*min(now.Sub(a.capacityTime), time.Second).Seconds()
+	a.capacity, a.capacityTime = PickLowerCap(estimate, int(float64(a.capacity)*growth)), now
+	return a.capacity
 }
 
 func (a *Allocator) updateLimit(now time.Time, queueDelay time.Duration, pictureBitrate, budget int) {
@@ -114,7 +139,7 @@ func (a *Allocator) updateLimit(now time.Time, queueDelay time.Duration, picture
 }
 
 // divideBudget gives a picture to each guest in turn whose need still fits, and divides the rest equally among those.
-func (a *Allocator) divideBudget(now time.Time, guests []Usage, budget int) (caps []int) {
+func (a *Allocator) divideBudget(now time.Time, guests []Usage, budget int, allowsStart bool) (caps []int) {
 	caps = make([]int, len(guests))
 	demands, pictureCount := make(map[string]demand, len(guests)), 0
 	for index, guest := range guests {
@@ -122,11 +147,13 @@ func (a *Allocator) divideBudget(now time.Time, guests []Usage, budget int) (cap
 		if d.need == 0 || !guest.HasVideo && now.Sub(d.raiseTime) > needLifetime {
 			d.need, d.raiseTime = firstNeed, now
 		}
-		required := d.need
-		if guest.HasVideo {
-			required = int(keepShare * float64(d.need))
+		switch {
+		case d.hasCap:
+			d.hasCap = int(keepShare*float64(d.need)) <= budget
+		case guest.NeedsVideo && allowsStart && d.need <= budget && (now.Sub(a.startTime) >= startInterval || ampleFactor*d.need <= budget):
+			d.hasCap, a.startTime = true, now
 		}
-		if guest.NeedsVideo && required <= budget {
+		if d.hasCap {
 			caps[index], budget, pictureCount = d.need, budget-d.need, pictureCount+1
 		}
 		demands[guest.Name] = d

@@ -13,75 +13,86 @@ const (
 	// packetOverhead is what a frame's chunk, RTP, UDP and IP headers add to each maxChunkSize bytes.
 	packetOverhead = 75
 	maxChunkSize   = 1150
+	// baseDelayRise per bucketDuration is 8 ms a second.
+	baseDelayRise = 2 * time.Millisecond
 )
 
-// bucket summarizes the frames that have arrived in one bucketDuration.
-type bucket struct {
-	number               int64
-	audioSize, videoSize int
-	// minDelay is the least time from capture to arrival, plus the offset between the two clocks.
-	minDelay time.Duration
+// rateMeter measures one kind of frame by capture time, so that neither a backlog nor a queue changes the result.
+type rateMeter struct {
+	// sizes is indexed by bucket number, and has the incomplete bucket too.
+	sizes                 [bucketCount + 1]int
+	firstTime, newestTime time.Duration
+	arrivalTime           time.Time
+}
+
+func (r *rateMeter) addFrame(now time.Time, frame *media.Frame) {
+	captureTime := max(frame.CaptureOffset(), 0)
+	if !r.isFlowing(now) || (captureTime-r.newestTime).Abs() > videoTimeout {
+		*r = rateMeter{firstTime: captureTime, newestTime: captureTime}
+	}
+	for number := r.newestTime/bucketDuration + 1; number <= captureTime/bucketDuration; number++ {
+		r.sizes[number%(bucketCount+1)] = 0
+	}
+	r.newestTime, r.arrivalTime = max(r.newestTime, captureTime), now
+	r.sizes[r.newestTime/bucketDuration%(bucketCount+1)] += len(frame.Data) + packetOverhead*(1+len(frame.Data)/maxChunkSize)
+}
+
+func (r *rateMeter) isFlowing(now time.Time) bool { return now.Sub(r.arrivalTime) < videoTimeout }
+
+func (r *rateMeter) getBitrate(now time.Time) int {
+	if !r.isFlowing(now) {
+		return 0
+	}
+	size := 0
+	for _, bucketSize := range r.sizes {
+		size += bucketSize
+	}
+	duration := min(r.newestTime-r.firstTime, bucketCount*bucketDuration+r.newestTime%bucketDuration)
+	return int(float64(8*size) / max(duration, 2*bucketDuration).Seconds())
 }
 
 // Meter measures one session's frames. Its zero value has had none.
 type Meter struct {
-	// buckets has the incomplete one too.
-	buckets              [bucketCount + 1]bucket
-	startTime, videoTime time.Time
-	generation           media.Generation
-	// baseDelay is the least minDelay. It rises slowly, to follow a new path.
-	baseDelay time.Duration
+	audio, video rateMeter
+	startTime    time.Time
+	generation   media.Generation
+	// A delay is the time from capture to arrival, plus the offset between the two clocks. minDelays holds the least of the
+	// bucketDuration that ends at windowEndTime, and of the one before. baseDelay is the least of all, and rises slowly.
+	minDelays     [2]time.Duration
+	baseDelay     time.Duration
+	windowEndTime time.Time
 }
-
-// baseDelayRise per bucket is 8 ms a second.
-const baseDelayRise = 2 * time.Millisecond
 
 // AddFrame takes a frame at its arrival.
 func (m *Meter) AddFrame(now time.Time, frame *media.Frame) {
 	if m.startTime.IsZero() {
 		m.startTime = now
 	}
-	elapsed := now.Sub(m.startTime)
-	number, delay := int64(elapsed/bucketDuration)+1, elapsed-frame.CaptureOffset()
-	b := &m.buckets[number%int64(len(m.buckets))]
-	if b.number != number {
-		*b = bucket{number: number, minDelay: delay}
-		m.baseDelay += baseDelayRise
+	delay := now.Sub(m.startTime) - frame.CaptureOffset()
+	if m.windowEndTime.IsZero() || frame.Generation != m.generation {
+		m.generation, m.baseDelay, m.minDelays = frame.Generation, delay, [2]time.Duration{delay, delay}
 	}
-	if elapsed == 0 || frame.Generation != m.generation {
-		m.generation, m.baseDelay = frame.Generation, delay
+	if !now.Before(m.windowEndTime) {
+		m.minDelays, m.windowEndTime, m.baseDelay = [2]time.Duration{delay, m.minDelays[0]}, now.Add(bucketDuration), m.baseDelay+baseDelayRise
 	}
-	b.minDelay, m.baseDelay = min(b.minDelay, delay), min(m.baseDelay, delay)
-	size := len(frame.Data) + packetOverhead*(1+len(frame.Data)/maxChunkSize)
+	m.minDelays[0], m.baseDelay = min(m.minDelays[0], delay), min(m.baseDelay, delay)
 	if frame.Track.IsVideo() {
-		b.videoSize, m.videoTime = b.videoSize+size, now
+		m.video.addFrame(now, frame)
 	} else {
-		b.audioSize += size
+		m.audio.addFrame(now, frame)
 	}
 }
 
 // HasVideo reports whether a video frame has arrived recently.
-func (m *Meter) HasVideo(now time.Time) bool { return now.Sub(m.videoTime) < videoTimeout }
+func (m *Meter) HasVideo(now time.Time) bool { return m.video.isFlowing(now) }
 
 // GetUsage returns the fields that the frames determine.
-func (m *Meter) GetUsage(now time.Time) (usage Usage) {
+func (m *Meter) GetUsage(now time.Time) Usage {
 	if m.startTime.IsZero() {
-		return usage
+		return Usage{}
 	}
-	usage.Age = now.Sub(m.startTime)
-	usage.HasVideo = m.HasVideo(now)
-	present := int64(usage.Age/bucketDuration) + 1
-	var audioSize, videoSize int
-	for _, b := range m.buckets {
-		if b.number > 0 && b.number < present && b.number >= present-bucketCount {
-			audioSize, videoSize = audioSize+b.audioSize, videoSize+b.videoSize
-		}
-		if b.number == present-1 && b.number > 0 {
-			usage.QueueDelay = max(b.minDelay-m.baseDelay, 0)
-		}
+	return Usage{
+		Age: now.Sub(m.startTime), AudioBitrate: m.audio.getBitrate(now), VideoBitrate: m.video.getBitrate(now), HasVideo: m.HasVideo(now),
+		QueueDelay: max(min(m.minDelays[0], m.minDelays[1])-m.baseDelay, now.Sub(m.windowEndTime), 0),
 	}
-	// A join's backlog covers more time than has passed.
-	seconds := (bucketCount * bucketDuration).Seconds()
-	usage.AudioBitrate, usage.VideoBitrate = int(float64(8*audioSize)/seconds), int(float64(8*videoSize)/seconds)
-	return usage
 }

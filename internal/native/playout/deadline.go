@@ -51,6 +51,9 @@ func (p *Player) measureTransit() time.Duration {
 // Wrong capture times can only move it between that and the presentation delay.
 func (p *Player) computeDeadlineTarget() time.Duration {
 	sound, video := &p.buffer.tracks[Audio], &p.buffer.tracks[Video]
+	if p.jitter != nil && p.buffer.isActive(sound) {
+		return p.computeConversationTarget()
+	}
 	required := minStartLevel + p.audioLead()
 	if p.buffer.isActive(sound) {
 		required = max(required, p.measureLateness(sound)+p.audioLead()+audioMargin)

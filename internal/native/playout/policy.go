@@ -21,6 +21,8 @@ type Policy struct {
 	// MaxFetchWait is how long sound and motion may wait for the backlog behind the first picture, so that
 	// they start closer to live.
 	MaxFetchWait time.Duration
+	// IsConversation replaces a deadline with the least buffer in which nearly all audio is in time.
+	IsConversation bool
 }
 
 // DefaultPolicy returns the policy for an app that lets the SDK stretch its audio.

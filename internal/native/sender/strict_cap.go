@@ -4,10 +4,23 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/congestion"
+	"github.com/liverelay/liverelay/internal/media"
 )
 
 // A rendition that is being sent may exceed a strict cap by 1/strictCapToleranceDivisor, because its bitrate varies.
 const strictCapToleranceDivisor = 4
+
+// strictCapPacingFactor keeps a keyframe or a backlog from displacing the other sessions on the peer's link.
+const strictCapPacingFactor = 2
+
+// limitPacingRate returns rate, in bytes per second, or less under a strict cap.
+func (s *Sender) limitPacingRate(rate float64) float64 {
+	if s.maxBitrate >= 0 {
+		return rate
+	}
+	bitrate := s.getMaxBitrate() + s.config.Stream.GetBitrate(media.AudioTrack)
+	return min(rate, float64(strictCapPacingFactor*bitrate+congestion.BaseBitrate)/8)
+}
 
 // getMaxBitrate returns the peer's cap, strict or not, or 0.
 func (s *Sender) getMaxBitrate() int { return max(s.maxBitrate, -s.maxBitrate) }

@@ -91,6 +91,8 @@ type Options struct {
 	OnCue func(message cue.Message, relayTime time.Time)
 	// OnGuests receives the fields of each signaling.CueList, on the goroutine of OnCue.
 	OnGuests func(parent string, guests []shows.Guest)
+	// IsInConversation, unless it is nil, reports whether another participant listens. The audio is then sent twice.
+	IsInConversation func() bool
 	// RefreshToken replaces a token that a gateway has refused as expired.
 	RefreshToken func(context.Context) (string, error)
 	// Listen opens a socket on the present network.

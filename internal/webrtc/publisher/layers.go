@@ -73,6 +73,7 @@ func (s *layerSet) Poll(now time.Time, writer transport.PacketWriter) (deadline 
 	if len(s.layers) == 0 {
 		s.startLayers(now)
 	}
+	s.audio.IsRedundant = s.options.IsInConversation != nil && s.options.IsInConversation()
 	s.audio.StartPoll(writer)
 	for _, layer := range s.layers {
 		deadline = transport.PickEarlier(deadline, layer.captureFrames(now))

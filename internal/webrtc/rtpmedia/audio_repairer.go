@@ -24,6 +24,8 @@ type AudioRepairer struct {
 	parameters TrackParameters
 	history    [audioHistorySize]sentAudioPacket
 	requests   []*sentAudioPacket
+	// IsRedundant repeats each packet behind the next one, so that a loss costs 20 ms and no round trip.
+	IsRedundant bool
 }
 
 // NewAudioRepairer returns an AudioRepairer for the negotiated audio track. It repairs nothing without RTX, because
@@ -39,6 +41,9 @@ func (r *AudioRepairer) WriteRTP(header transport.RTPHeader, payload []byte) tra
 		packet := &r.history[index%audioHistorySize]
 		packet.timestamp = header.Timestamp
 		packet.rtxPayload = append(binary.BigEndian.AppendUint16(packet.rtxPayload[:0], uint16(index)), payload...)
+		if previous := &r.history[(index-1)%audioHistorySize]; r.IsRedundant && previous.rtxPayload != nil {
+			r.retransmitPacket(previous)
+		}
 	}
 	return index
 }
@@ -65,11 +70,14 @@ func (r *AudioRepairer) HandleRTCP(compound []byte) {
 // StartPoll sends the requested packets, and makes writer the destination of all further packets.
 func (r *AudioRepairer) StartPoll(writer transport.PacketWriter) {
 	r.PacketWriter = writer
-	header := transport.RTPHeader{SSRC: r.parameters.RTXSSRC, PayloadType: r.parameters.RTXPayloadType}
 	for _, packet := range r.requests {
 		packet.isRequested = false
-		header.Timestamp = packet.timestamp
-		writer.WriteRTP(header, packet.rtxPayload)
+		r.retransmitPacket(packet)
 	}
 	r.requests = r.requests[:0]
+}
+
+func (r *AudioRepairer) retransmitPacket(packet *sentAudioPacket) {
+	header := transport.RTPHeader{SSRC: r.parameters.RTXSSRC, PayloadType: r.parameters.RTXPayloadType, Timestamp: packet.timestamp}
+	r.PacketWriter.WriteRTP(header, packet.rtxPayload)
 }
