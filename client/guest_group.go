@@ -14,11 +14,11 @@ import (
 	"github.com/liverelay/liverelay/internal/native/linkshare"
 )
 
-// A guest's session that has ended starts again after minRejoinDelay plus up to rejoinJitter, because a relay's route may
-// be older than the list.
+// A guest's session that has ended starts again after a half to one and a half rejoin intervals, because a relay's route may
+// be older than the list. The interval doubles with each refused join, because the list is stale while the host is absent.
 const (
-	minRejoinDelay = 500 * time.Millisecond
-	rejoinJitter   = time.Second
+	minRejoinInterval = time.Second
+	maxRejoinInterval = 16 * time.Second
 )
 
 // guestGroup plays the other people in a show, each with a Viewer of its own. It serves a Viewer's guests and a Publisher's
@@ -133,18 +133,21 @@ func (g *guestGroup) replacePlayers(ctx context.Context, guests []Guest, spread 
 
 // runPlayer opens one session after another, until ctx ends or another would be refused as well.
 func (g *guestGroup) runPlayer(ctx context.Context, player *guestPlayer, delay time.Duration) {
-	for ; ; delay = minRejoinDelay + rand.N(rejoinJitter) {
+	for interval := minRejoinInterval / 2; ; delay = interval/2 + rand.N(interval) {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(delay):
 		}
+		interval = min(2*interval, maxRejoinInterval)
 		viewer, err := g.newViewer(ctx, player)
 		if err == nil {
 			player.viewer.Store(viewer)
 			g.updateCaps()
 			err = viewer.Run(ctx)
-			player.viewer.Store(nil)
+			if player.viewer.Store(nil); viewer.GetStatistics().JoinCount > 0 {
+				interval = minRejoinInterval
+			}
 		}
 		g.runCallback(func() {
 			if ctx.Err() == nil && !errors.Is(err, errGuestLeft) {
