@@ -193,3 +193,20 @@ func TestGuestJoinsAndLeavesWithoutTheRegistry(t *testing.T) {
 	}
 	waitForPattern(t, guestEventsPrefix+"guest.left disconnected,", listEvents("ann"))
 }
+
+func TestRTMPGuestWithAStreamKey(t *testing.T) {
+	t.Parallel()
+	c, listEvents := startGuestCluster(t, localcluster.Region{RelayCount: 1})
+	ingest := c.startIngest()
+	_, body := requireResponse(t, http.StatusOK, "POST", c.getShowURL("ann")+"/stream-keys", c.signLinkedToken("ann", sdkShow), "")
+	var response map[string]string
+	requireNoError(t, json.Unmarshal([]byte(body), &response))
+	ingest.startRTMPHost("rtmp", testPattern, response["stream_key"])
+	waitForPattern(t, guestEventsPrefix, listEvents("ann"))
+	c.playShowWith("ann", signToken(t, c.Cluster, sdkShow, auth.RoleViewer)).waitForFrames()
+
+	nestedToken := c.signLinkedToken("bob", "ann")
+	ingest.requireRTMPRefusal("bob?token="+nestedToken, "itself a guest")
+	_, stderr, _ := runCommand(t, "publish", "--gateway", c.GetGatewayURL(), "--show", "bob", "--token", nestedToken)
+	requireContains(t, stderr, "liverelay: error", "itself a guest")
+}

@@ -37,6 +37,20 @@ cannot open it for the guest tries the route's parent. A publisher's token gets 
 
 **`guest_sequence`, not `sequence`.** Backends keep a show's highest `sequence` as its state, and these events have the parent as their `show`.
 
+## Times
+
+One run on loopback, with two relays, all nodes and SDK viewers on four shared cores, and the demo clip. They show that the server adds no wait, and say nothing of real links or a full relay.
+
+| From | To | Time |
+|---|---|---|
+| The start of `liverelay publish`, 4 guests | `guest.joined` at the backend | 42 ms |
+| The same | The list at a viewer, behind its playout buffer | 392 to 417 ms |
+| A join of a guest, without a pass | Its first frame | 5 to 10 ms |
+| 150 such joins, started back to back | The first frame | 11 ms at the median, and 30 ms at most |
+| `DELETE` of a guest | Its viewer's `guest_left` | 45 ms |
+
+The join storm of a large show was not measured: the load generator has no guests.
+
 ## Wrong guesses
 
 - The ticket's buffer had exactly the capacity for a show name. The link made it grow, so the nonce's binding went into the old array, and no guest's ticket opened. Joins worked, and only the tests of a ticket and of a relay's death showed it.

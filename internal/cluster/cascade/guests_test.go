@@ -104,3 +104,20 @@ func TestFourOfSixSimultaneousGuestsStayWithoutTheRegistry(t *testing.T) {
 		checkList(expected[2:4])
 	})
 }
+
+func TestGuestsFeedTakesNoFrameBeforeItsRoute(t *testing.T) {
+	runFleet(t, 3, []int{2}, func(t *testing.T, f *fleet) {
+		f.regions[0][0].startGuest("ann", testShow, 1)
+		feed := f.regions[0][1].Acquire("ann")
+		time.Sleep(2 * time.Second)
+		u, generation := feed.state.upstream.Load(), feed.Stream.GetGeneration()
+		u.mutex.Lock()
+		parent := u.subscriptions[0]
+		u.mutex.Unlock()
+		next := generation + 1_000_000
+		parent.HandleFrame(time.Now(), &media.Frame{Track: media.FirstVideoTrack, Keyframe: true, Generation: next, Position: media.Position(next)})
+		if actual := feed.Stream.GetGeneration(); actual != generation || generation == 0 {
+			t.Errorf("generation = %d, expected that of the route, %d", actual, generation)
+		}
+	})
+}
