@@ -134,7 +134,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [store-cost](store-cost.md): the same for the ticket store
 - [session-records](session-records.md): a record of each ended session, at 5,000 a second
 - [idle-cost](idle-cost.md): wake-ups of idle nodes
-- [show-cost](show-cost.md): allocations and CPU time of ingest and of pulling a show
+- [show-cost](show-cost.md): allocations and CPU time of ingest, of pulling a show and of a marketplace; huge pages
 - [overload](overload.md): measured capacity, one availability value, and five steps of degradation
 - [deep-overload](deep-overload.md): why relays collapsed with 30% of their CPU time, and what sound alone costs
 - [stolen-time](stolen-time.md): refusals after pauses, stops of the world and a starved gateway on a busy hypervisor

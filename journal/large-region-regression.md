@@ -52,3 +52,22 @@ The changes were measured only together. `overload_test.go` tests the keepalives
 - In the last 30 s, the median relay that was no hub took 0.38 cores, where 909628e's mean was 0.30. The median gateway took 0.04 and origin 0.09, which bounds the retries' part. The rest is unexplained, and the machines' steal times differed.
 - The other three relays, and three gateways with 9 to 14 GB, may have had the addresses of big-night's hubs. That was not checked.
 - The reproduction shares 8 cores among all nodes, so its threshold says nothing about that of a fleet.
+
+## The 165 cores of the second run
+With that fix, full-size took 165 relay cores, and 156 in its steady phase, where 909628e's run had 107. **I found no change of the product that explains it.** All figures below are from one Intel Xeon virtual machine, side by side on four cores.
+
+| One relay with 300 viewers of full-size's show, µs per viewer-second | 909628e | The other |
+|---|---|---|
+| 909628e with `--gro` | 875 | 610 |
+| The code of the second run, built with cgo | 886 | 941 |
+| With [huge pages](show-cost.md#each-change-alone), without cgo and before the bundles | 836 | 754 |
+
+- **The two fleets match the first row.** 156 cores are 975 µs per viewer, and 107 are 670. The second run had no `--gro`. During the joins its relays spent 1.2 times as long in the kernel as outside, and the first run's 0.85 times.
+  The first run's command and processors were not recorded, so whether it had `--gro` or faster machines is open.
+- **A build with cgo** costs about 6%, because it has no timer slack. How the second run's binary was built is not recorded either.
+- **The region's size does not explain it.** A gateway, which has the same gossip and routes as a relay, took 0.03 cores in the steady phase of both runs. In a region of 80 real relays with 180 viewers who came and went,
+  a relay took 2.4% of a core, and 3.2% with 909628e.
+- **The start of the fleet is in the 165.** The median gateway took 0.13 cores for the first 60 s after 575 nodes had started at once, and each relay about 0.1 more than its viewers need. That is about 20 of the 165.
+  It lasts as long as memberlist needs to repeat all descriptions. With 240 members in one process, 13% of that time went into parsing known descriptions, and 10% into sorting members. Both are removed, and that region was quiet about 6 s sooner.
+
+The goal of 60 cores is 375 µs per viewer. It has not been shown, and needs `--gro` or a network card, because loopback's segmentation alone takes about 265.

@@ -45,3 +45,82 @@ None of these was built.
 | Send and receive system calls | 24–33% of the origin | |
 
 Upstreams have since moved to one socket and goroutine: see [relay-links.md](relay-links.md).
+
+## Twice the viewers per core in a marketplace
+The goal was twice 909628e's viewers per core on `marketplace.toml` with `--gro`, together with the bundles of the send path. **It is missed.**
+
+| `marketplace.toml` at `cores8`, seeds 4201 to 4203 | 909628e | Now |
+|---|---|---|
+| Viewers per core | 618, 670, 691 | 855, 926, 923: **1.38, 1.38 and 1.34 times** |
+| First frame p99, ms | 430, 464, 443 | 441, 459, 462 |
+| Impaired seconds, % | 0.75, 1.11, 1.10 | 0.63, 0.91, 0.74 |
+| Live delay p50, ms | 895, 900, 902 | 928, 936, 939 |
+
+Both builds ran at the same time on 8 cores each of an AMD EPYC virtual machine, with 0.1 to 1.3% steal time, and all runs passed. `cores32` was not run.
+WHEP viewers cost 0.91 to 1.08 times as much as with 909628e there, in six pairs of 11 s that include the move to huge pages. In one longer pair each on the machine below, they cost 0.91 times as much,
+and shows with a deadline 0.92 times as much as before these changes.
+
+### Method
+The rest is from an Intel Xeon virtual machine at 2.8 GHz, on which the gain was larger, with `CGO_ENABLED=0`. The same build varied by 10% between runs, so each pair ran side by side on the same four cores, with two relays,
+two origins, 18 shows and 235 viewers each. Such pairs differ by up to 2% by chance. Figures are µs per viewer-second of relays and origins, over 24 to 26 s. All builds have the bundles.
+
+### Each change alone
+| Change | Without | With | Kept |
+|---|---|---|---|
+| The heap on huge pages | 1,541 | 1,402 | Yes |
+| The code on huge pages too | 1,510 | 1,460 | Yes |
+| A lag without additional CPU time restores no processors, at 15% [stolen time](stolen-time.md) | 1,364 | 1,249 | Yes. Without stolen time it rarely applies. |
+| The same at 25% | 1,358 | 1,233 | First frame p50 and p99: 79 and 405 ms became 78 and 396 |
+| An eviction reads a summary instead of the old frame, and a parent tests one counter for new frames | 1,447 | 1,494 | Yes, with the [release of copies](cache-memory.md#small-shows). In profiles, `Append` fell from 37 to 20 µs, and the origins' links and cache from 103 to 37, huge pages included. |
+| A timer wheel skips its empty slots | 1,486 | 1,493 | Yes. In a profile of 80 nearly idle relays, `Advance` fell from 2.0 to 0.6% of their time. |
+| Half the heap headroom for frames | 1,539 | 1,522 | Yes, for its memory. Collections rose from 0.15 to 0.45 a second. |
+| A link holds audio until the show's next video frame, for at most 35 ms | 1,458; 1,380 | 1,479; 1,356 | No |
+| The same with 12 relays, 12 shows and 24 viewers | 14,574; 13,815 | 14,361; 13,418 | No: 1.5 to 3% for up to 39 ms of audio delay |
+| A wake grid of 32 ms instead of 16 | 1,433 | 1,323 | No. The generator's time differed by 4% in that pair too. It adds 16 to 20 ms of live delay, and the bundles take 40 of the 50 allowed. |
+
+**Huge pages.** A relay wakes about 300 times a second, and each time runs long code paths once over state that other processes have displaced. In a virtual machine each TLB miss walks two page tables.
+Where the kernel's setting is `madvise`, a relay above 5% of a core now calls `MADV_COLLAPSE` on its code and its resident heap. `MADV_HUGEPAGE` would let any page fault wait for compaction.
+A collapse took about 5 ms here, in which a thread that touches the range waits, so collapses take at most a twentieth of the time. That costs about 2.5 ms per MiB once, and 6 MiB of shared code become resident.
+
+### What stands in the way
+`perf` samples of 14 s of the scenario at `cores8` before its fault: 5 relays, 2 origins, 40 shows and 600 viewers. One run each, in µs per viewer-second.
+
+| | 909628e | Now |
+|---|---|---|
+| The kernel's sends and their delivery | 285 | 201 |
+| The kernel's receives | 112 | 88 |
+| AES-GCM | 138 | 115 |
+| Viewers: pacing, chunks, prefetching and feedback | 309 | 209 |
+| Handshakes and checks | 58 | 43 |
+| Links and caches | 303 | 117 |
+| Ingest | 78 | 57 |
+| Allocation and collection | 174 | 104 |
+| Wake-ups, interrupts, timers and maintenance | 239 | 170 |
+| Gossip, stores and RPC | 121 | 68 |
+| Other, including collapses | 21 | 28 |
+| **Total** | **1,837** | **1,198** |
+
+Twice the viewers would be 918. The first three rows, 404, are the floor. No other row is above 18%, and no line of the links or the ingest above 2% of the total.
+
+- **A fixed cost for each process.** A relay without a show takes 1.25% of a core, one with two viewers 2.2%, and an origin with one show 3.5%. For seven processes that is 300 µs at 600 viewers. It consists of
+  the wake grid, and of the pings and keepalives that set how fast faults are detected.
+- **Small shows are already concentrated.** Passes name a show's primary in regions of any size. The relays pulled 93 copies, where about 80 are needed.
+  An earlier estimate of 22 to 41% came from removing three of the five relays. Filling one relay before the next would gain a part of that, and let one crash hit every viewer of a region.
+- **Pooled frames** would save at most the 104 µs. Senders keep a frame until it is acknowledged, so a pool needs reference counts on all shards, and one error would send one show's bytes to another's viewers.
+- **Fewer packets on a link save little,** as the held audio showed. So a child still acknowledges every 50 ms, which also gives the congestion detector its samples. The child's polls are under 1% of the time.
+
+### Wrong guesses
+- The first profiles came from a build with cgo, in which the timer slack fails. That doubled the wake-ups, and looked like a regression of 10%.
+- I expected the links' cost to follow their sends. It follows the wake-ups and the frames.
+
+## A relay without a show
+Each serving relay counted every origin's live routes by a scan of the table, every 10 s. The table now keeps those counts.
+
+Three relays without a show, in two regions with thin shows, over 30 s. Both sizes ran at the same time on the EPYC machine, three times. Figures are each run's median relay.
+
+| Shows | Share of a core, % | Gossip and RPC sent, bytes/s | Peak resident, MiB |
+|---|---|---|---|
+| 200 | 1.16, 1.15, 1.06 | 2,510, 2,533, 2,538 | 47, 48, 47 |
+| 4,000 | 1.39, 1.26, 1.27 | 2,519, 2,520, 2,515 | 54, 53, 52 |
+
+That is 20, 10 and 20% more CPU time, so the limit of 20% holds without a margin. The relays of the larger run shared their cores with 4,000 publishers and their origins, which may explain it. It was not profiled.

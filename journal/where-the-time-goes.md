@@ -326,6 +326,7 @@ recovery (p99 31 s), full handshakes (1.4%) and stranded viewers (3.8%).
 
 **Why the last were last.** 95% of the slowest first frames were refused or redirected, on machines whose relays waited for a core. The generator keeps 99% of its viewers on their own machine, so this run cannot show what avoiding a slow relay gains.
 
-**Two regressions are open, and neither is traced.**
+**Two results are worse.**
 - Relays took half as many cores again. The generator's share also rose, from 17 to 19% during the joins, and processors differ between machines, so only alternating runs on one cluster can separate the product's part.
+  On one machine, [the builds differ by at most 6%](large-region-regression.md#the-165-cores-of-the-second-run).
 - A resume leaves 160 ms sooner but is admitted no sooner. Admission took 274 ms beyond the round trip on quiet machines, and 121 in the previous run, of which a part is the conditional resume's deliberate wait. Here the stores' machines lost 26% of their time during the crash.
