@@ -97,3 +97,10 @@ func (e *Estimator) measureOwnDelay() time.Duration {
 	}
 	return min(time.Duration(float64(e.bursts.byteCount)/e.capacity*float64(time.Second)), largeBurstDuration)
 }
+
+// isFullQueueShared reports whether other flows explain a heavy run that the latest arrival has ended. previousDelay is
+// the queue delay before the run. The sender's own start, a slow link and a longer route do not count.
+func (e *Estimator) isFullQueueShared(previousDelay time.Duration) bool {
+	return max(previousDelay, e.queueDelay) >= emptyQueueDelay && e.queueDelay < busyQueueDelay &&
+		e.limit.age >= startDuration && e.capacity >= e.probeLimit
+}
