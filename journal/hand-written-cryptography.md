@@ -32,3 +32,8 @@ Fixed vectors from OpenSSL's `TLS13-KDF` now pin the key schedule, beside the ha
 Garbage collection later turned out to be a fifth of a resume's cost in a herd, and `crypto/hmac`'s set-up alone took 3.2% of the load generator's samples in showtime, and 5.8%
 in join-storm. So `crypto/mac` now computes one-shot HMACs over the library's hashes, in 25 lines, and the key schedule expands with it. A test compares it with
 `crypto/hmac` for every message size up to 1,500 bytes, and the vectors above still pin the schedule.
+
+## Batched X25519 and signatures
+`crypto/x25519batch` has a Montgomery ladder for AVX-512 IFMA and one for AVX2, and `crypto/p256sign` composes RFC 6979 from the standard library's exported curve and integer code.
+[join-cost](join-cost.md#each-change) has their gains. Only servers use them. Tests compare the ladders with `crypto/ecdh` on random, low-order and non-canonical points, and their arithmetic with `math/big`
+at the bounds of the limbs. The assembly's hash is pinned, as for AES-GCM. The signatures must equal those of `crypto/ecdsa`, also where the first nonce is rejected.

@@ -142,6 +142,74 @@ What stands in the way, as shares of the relays' samples in a shortened showtime
 
 In the gateway, the token's signature is 26%, system calls 16%, the token's JSON 7%, and the choice of relays and the response's JSON 4% each. The SDK was not changed: verifying the server flight is 9% of the generator.
 
+## Handshakes in batches
+The goal was again 1.5 times the joins per core of 0.3.1, at saturation. **We reached 1.3 to 1.4 times on a processor with AVX-512 IFMA, and 1.0 to 1.25 on one without.**
+
+The load is `join-rate.toml` with 10 steady viewers and `--gro`. All builds have `CGO_ENABLED=0`. One build's cost drifted by 20% between rounds, so only a round's ratios count.
+"Side by side" puts the relays of two clusters on one core of a 2.8 GHz Xeon with IFMA. The other machine is a 32-vCPU EPYC with only AVX2, whose relay shares a physical core with the generator.
+
+| Three rounds, before [bundles](bundles.md) unless stated | 0.3.1 | With the changes | Ratio |
+|---|---|---|---|
+| Xeon, side by side at 850 joins/s each, µs per join | 573, 643, 541 | 478, 519, 440 | 1.20, 1.24, 1.23 |
+| The same with bundles, at 700 joins/s | 665, 687, 718 | 545, 561, 583 | 1.22, 1.22, 1.23 |
+| Xeon, side by side at 1,250 offered each, joins/s of half a core | 728, 897, 816 | 951, 1,221, 1,166 | 1.31, 1.36, 1.43 |
+| EPYC, alternating at 3,000 offered, joins/s, with only the first two changes below | 1,917, 1,981, 2,041 | 2,372, 2,365, 2,297 | 1.24, 1.19, 1.13 |
+| EPYC, alternating at 3,200 offered, joins/s, with all changes and up to 8 handshakes in a step | 1,898, 1,952, 2,472 | 2,356, 2,271, 2,562 | 1.24, 1.16, 1.04 |
+| The same runs with 4 in a step, as shipped, but under `perf`, which slows a relay by an unmeasured amount | | 1,941, 2,036, 2,319 | 1.02, 1.04, 0.94 |
+
+The third row's runs are `invalid` for the generator's lag. In two of them, the new relay's 10 steady viewers had 20 and 24% impaired seconds, against at most 1%; in the valid EPYC runs they had at most 2%.
+At 1,350 offered and with bundles, the generator collapsed, and the ratios were 1.11, 1.03 and 1.20. Below saturation, the first frame's p50 and p99 were 110 and 453 ms, against 111 and 458.
+
+### Where the time goes
+`perf` samples with the kernel's, in µs per join on the Xeon at 1,400 joins/s, where a batch has about 3 handshakes. The first column is from 600 joins/s, so its fixed costs weigh more.
+The floor is each operation alone in a loop, with full batches, or an estimate where it is marked.
+
+| Work | Before | After | Floor | Why it stays |
+|---|---|---|---|---|
+| X25519 | 93 | 41 | 20 | Two multiplications. No handshake waits for a batch to fill. |
+| The signature | 73 | 37 | 21 | The curve's table of 88 kB leaves the cache between batches. |
+| The token's JSON | 28 | 0 | 0 | |
+| Sending in the kernel, with loopback's delivery | 129 | 107 | About 70, for 8 sends | 12 sends and 101 kB. The pacing protects shallow buffers. |
+| AES-GCM | 45 | 45 | About 35 | The same 101 kB |
+| Pacing, packet records, timers, prefetching and feedback | 117 | 92 | About 30 | One poll for each send |
+| Receiving 12.8 datagrams | 28 | 25 | About 15 | 2 joins, 5 of padding, 2 checks, about 2 reports and 2 leaves |
+| Allocation and garbage collection | 60 | 28 | About 5 | Mostly the sender's and the connection's own state |
+| Key schedule, STUN, pass, access checks, placement, Grant and session record | 183 | 171 | About 50 | No function has over 17, and most run two to four times slower than in a loop. |
+| Wake-ups, gossip, links and huge pages | 47 | 23 | 0 | |
+| All | 803 | 569 | About 250 | |
+
+A join causes no store traffic until it asks for tickets, and no goroutine hand-off. `RegionTime` was not visible in the profile. Media is now almost half of a join,
+so a free handshake would give about 2.3 times the rate of 0.3.1.
+
+### Each change
+| Change | Gain by itself |
+|---|---|
+| X25519 for up to 8 queued handshakes at once, with IFMA. Free lanes generate later keys. | 20 µs per handshake in a full batch and 57 alone, against 90 |
+| The signature on `nistec` and `bigmod`, with a blinded variable-time inversion | 23 µs against 35 in a loop, and 664 bytes against 3,912 |
+| DTLS records expand their keys on the stack | 4.6 kB less. Not timed by itself. |
+| The pass holds 24 bits of the token's hash, so the relay parses no token | 28 µs in the profile |
+| *These four together, side by side at 650 joins/s* | 14, 6 and 10% less CPU time |
+| X25519 for 4 at once with AVX2 | 50 µs per handshake against 90 in a loop on the Xeon, but **only 74 against 84** in the EPYC relay's profile. We suspect the other thread of its core. |
+| The finishing check gets one Grant, twice. The repeated flight ends a send of media, and a keyframe's last packets join the previous burst. | 12.1 sends against 13.5. Side by side, 1.4, 2.1 and 6.5% less CPU time. Simulated first frames changed by at most 1 ms at p50 and p99, on three sets of links. |
+| A batch's signatures share one inversion | 21 µs against 22 in a loop. Side by side, 0.8 and 3.3% less and 5.9% more, which is noise. |
+
+The X25519 ladders and the signature are [our own code](hand-written-cryptography.md), because we know no Go library that batches either. Tests compare both with the standard library, byte for byte.
+
+### Rejected
+| Option | Result or reason |
+|---|---|
+| Parity in bursts of 8 packets | One send less, and 4% more joins on average in three noisy rounds. The simulated first frame's p50 rose by up to 6 ms. |
+| The first burst of parity has 4 packets, and the others 8 | The p99 on `other-links.toml` rose from 433 to 642 ms, and the bytes by 5%. |
+| Precomputed ECDSA nonces | About 2 µs less than a full batch. A machine that is restored twice from one snapshot would repeat a nonce, and so reveal the region's key. |
+| One signature for a Merkle tree of transcripts, or a signed short-lived key share | At most 20 to 35 µs. Neither is standard DTLS 1.3, and released SDKs would need today's path beside it. Not built. |
+| One server key share for a whole batch | Half of X25519, but an ephemeral key would serve several connections. Not built. |
+| A socket filter that drops padding during an overload | About 4% by the profile. The kernel would count it among the socket's drops, which operators watch. Not built. |
+
+### Two regressions against 0.3.1
+- **The gateway's 10% were the build.** The release has no cgo, and a plain `go build` has. With cgo the [timer slack](wake-grid.md) cannot be set. Side by side, 0.3.1 used 0.153, 0.157 and 0.162 cores,
+  the later commit 0.151, 0.150 and 0.156, and the same commit with cgo 0.162, 0.168 and 0.176.
+- **`join-overload.toml`** admitted 57.2% of the taps in one run, where 0.3.1 had 52.1% on another day. A shortened pair on one machine gave 46.5 against 38.3%. We did not find what had lowered it to 45%.
+
 ## Options not taken
 These date from 0.1.0, and none was built then. Each bound is the work's whole share of one relay profile.
 

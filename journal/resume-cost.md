@@ -19,6 +19,25 @@ The handshake explained only 46 kB. memberlist allocates 64 kB for each datagram
 
 We left the store client alone: it already batches under load, and any further wait would delay the resume.
 
-## Not measured
-The CPU time per resume in a herd is unknown, and so is the gain of the last two changes. In our one profiled run at `cores32`, the pinned relay lost its viewers before
-the profile began. Six runs at `cores8` on a busy machine were all invalid.
+## In a herd
+The goal was 0.65 times the CPU time of 0.3.1 for a resume with its backlog. **It is missed: we measured 0.9 to 1.1 times.** The figure is the surviving relays' samples in the 4 s after a crash,
+less those of the next 4 s, for each of 300 or 600 viewers with audio and `--gro`. A drift of 10% in the machine's speed moves it by a quarter.
+
+| µs per resume | 0.3.1 | This release | Ratio of the means |
+|---|---|---|---|
+| EPYC, [batched handshakes](join-cost.md#handshakes-in-batches) without bundles, two herds in each of three alternating rounds | 1,690, 1,584; 1,166, 1,501; 1,033, 1,111 | 1,666, 1,722; 1,025, 1,163; 786, 925 | 0.90 |
+| Xeon, with bundles, side by side on 4 cores at up to 24% steal time, five of the eight runs `invalid` | 1,366; 1,328; 1,380; 1,975 | 1,602; 1,751; 1,425; 1,913 | 1.11 |
+
+| Means of the last row | 0.3.1 | This release |
+|---|---|---|
+| X25519 | 100 | 53 |
+| The rest of the handshake, probes, checks and tickets | 301 | 221 |
+| Allocation | 107 | 93 |
+| Store and gossip | 67 | 108 |
+| Receiving, wake-ups and interrupts | 246 | 273 |
+| Sending, encryption, parity, pacing, feedback and timers | 685 | 963 |
+
+The handshake fell by a third, but it is only a sixth of a resume. The rest is a backlog of about 120 datagrams, and about 48 more sends than in steady playback while the viewer's buffer is low.
+Bundles made the steady seconds cheaper, which raises this difference; the whole 11 s took 0.84 to 0.89 times the CPU time. A further gain needs fewer sends in those seconds, on a path whose capacity is not yet known.
+
+Before bundles, one run each at `cores32` had 8.3% of a dead relay's viewers notice in `crash-herd.toml` (goal 10%), and 2.7% in `surge-zone.toml` (goal 2.5%).
