@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/congestion"
@@ -34,6 +35,15 @@ func (s *Sender) advanceSchedule(now time.Duration) (restarted bool) {
 		}
 	}
 	return restarted
+}
+
+// chooseAudioBacklog returns by how much earlier the audio starts without its video, so that a guest is heard at once by a
+// viewer who already trails live.
+func (s *viewerSchedule) chooseAudioBacklog() time.Duration {
+	if !s.isVideoWithheld || s.isConversation || s.audio.next != 0 {
+		return 0
+	}
+	return max(cmp.Or(s.stream.GetSettings().GetPresentationDelay(), maxJoinBacklog)-audioLead, 0)
 }
 
 // applyStrictCap schedules the audio alone while even the lowest rendition exceeds maxBitrate, unless that is 0. The video
