@@ -161,25 +161,25 @@ The third row's runs are `invalid` for the generator's lag. In two of them, the 
 At 1,350 offered and with bundles, the generator collapsed, and the ratios were 1.11, 1.03 and 1.20. Below saturation, the first frame's p50 and p99 were 110 and 453 ms, against 111 and 458.
 
 ### Where the time goes
-`perf` samples with the kernel's, in µs per join on the Xeon at 1,400 joins/s, where a batch has about 3 handshakes. The first column is from 600 joins/s, so its fixed costs weigh more.
+`perf` samples with the kernel's, in µs per join on the Xeon at 1,400 joins/s, where a batch has about 3 handshakes. The first column is from 600 joins/s, so its fixed costs weigh more: in the round of the second, 0.3.1 took 653 in all.
 The floor is each operation alone in a loop, with full batches, or an estimate where it is marked.
 
 | Work | Before | After | Floor | Why it stays |
 |---|---|---|---|---|
 | X25519 | 93 | 41 | 20 | Two multiplications. No handshake waits for a batch to fill. |
-| The signature | 73 | 37 | 21 | The curve's table of 88 kB leaves the cache between batches. |
+| The signature | 73 | 40 | 21 | The curve's table of 88 kB leaves the cache between batches. |
 | The token's JSON | 28 | 0 | 0 | |
 | Sending in the kernel, with loopback's delivery | 129 | 107 | About 70, for 8 sends | 12 sends and 101 kB. The pacing protects shallow buffers. |
 | AES-GCM | 45 | 45 | About 35 | The same 101 kB |
 | Pacing, packet records, timers, prefetching and feedback | 117 | 92 | About 30 | One poll for each send |
 | Receiving 12.8 datagrams | 28 | 25 | About 15 | 2 joins, 5 of padding, 2 checks, about 2 reports and 2 leaves |
 | Allocation and garbage collection | 60 | 28 | About 5 | Mostly the sender's and the connection's own state |
-| Key schedule, STUN, pass, access checks, placement, Grant and session record | 183 | 171 | About 50 | No function has over 17, and most run two to four times slower than in a loop. |
+| Key schedule, STUN, pass, access checks, placement, Grant and session record | 183 | 168 | About 50 | No function has over 17, and most run two to four times slower than in a loop. |
 | Wake-ups, gossip, links and huge pages | 47 | 23 | 0 | |
 | All | 803 | 569 | About 250 | |
 
 A join causes no store traffic until it asks for tickets, and no goroutine hand-off. `RegionTime` was not visible in the profile. Media is now almost half of a join,
-so a free handshake would give about 2.3 times the rate of 0.3.1.
+so a free handshake would give about 2.4 times the rate of 0.3.1.
 
 ### Each change
 | Change | Gain by itself |
