@@ -28,6 +28,9 @@ const FRAME_TIMEOUT_MS = 2000;
 export const findMedian = (values: number[]) => [...values].sort((a, b) => a - b)[values.length >> 1];
 const clamp = (value: number, low: number, high: number) => Math.min(Math.max(value, low), high);
 
+/** Returns the audio's target for a delay from the capture, of which the way to the browser takes `transitTimeMs`. */
+export const computeAudioTarget = (delayMs: number, transitTimeMs = USUAL_TRANSIT_TIME_MS) => Math.max(0, delayMs - transitTimeMs - AUDIO_MARGIN_MS);
+
 export class DeadlineController {
   #presentationDelayMs = 0;
   #delaysMs: number[] = [];
@@ -45,7 +48,7 @@ export class DeadlineController {
     this.#presentationDelayMs = delayMs;
     // The relay moves the video gradually.
     this.#setTarget("video", 0);
-    this.#setTarget("audio", delayMs - USUAL_TRANSIT_TIME_MS - AUDIO_MARGIN_MS);
+    this.#setTarget("audio", computeAudioTarget(delayMs));
   }
 
   /** Steers to the delay of another show, which may change at each call. */
@@ -74,7 +77,7 @@ export class DeadlineController {
 
   /** Returns whether the target has changed. The browser's A/V sync would move the audio by only some 40 ms a second. */
   #updateAudioTarget(remainingMs: number): boolean {
-    const targetMs = Math.max(0, remainingMs - AUDIO_MARGIN_MS);
+    const targetMs = computeAudioTarget(remainingMs, 0);
     const isOutdated = Math.abs(targetMs - this.#targetsMs.audio) > AUDIO_TOLERANCE_MS;
     if (isOutdated) this.#setTarget("audio", targetMs);
     return isOutdated;

@@ -35,10 +35,11 @@ export interface FrameMessages {
 
 type EncodedFrame = RTCEncodedVideoFrame | RTCEncodedAudioFrame;
 type EncodedStreams = ReadableWritablePair<EncodedFrame, EncodedFrame>;
-type ReceiverId = Pick<FrameMessages, "peerIndex" | "kind">;
+/** The receiver's first frames wait for `holdMs`, and then pass at once. */
+type ReceiverOptions = Pick<FrameMessages, "peerIndex" | "kind"> & { holdMs: number };
 
 /** Passes on each frame, and calls `post` with FrameMessages as JSON. It also runs in a worker, and so can use nothing else of this module. */
-function readFrames({ readable, writable }: EncodedStreams, { peerIndex, kind }: ReceiverId, post: (json: string) => void): void {
+function readFrames({ readable, writable }: EncodedStreams, { peerIndex, kind, holdMs }: ReceiverOptions, post: (json: string) => void): void {
   const cueMarker = "liverelay-cues-1";
   const delayMarker = "liverelay-time-1";
   // No cue's data can match, because the marker would end in a string, and `revision` follow that string at once.
@@ -90,6 +91,8 @@ function readFrames({ readable, writable }: EncodedStreams, { peerIndex, kind }:
       return undefined; // An exception would end the stream.
     }
   };
+  const heldFrames: EncodedFrame[] = [];
+  let releaseTime: number | undefined;
   let previousDelayMs = 0;
   const transform = (frame: EncodedFrame, controller: TransformStreamDefaultController<EncodedFrame>) => {
     const payloads = (kind === "video" ? listSeiPayloads : listPaddings)(new Uint8Array(frame.data));
@@ -102,7 +105,9 @@ function readFrames({ readable, writable }: EncodedStreams, { peerIndex, kind }:
       post(JSON.stringify({ peerIndex, kind, rtpTimestamp, messages, guestList, delayMs: delayMs === previousDelayMs ? undefined : delayMs }));
     }
     previousDelayMs = delayMs;
-    controller.enqueue(frame);
+    releaseTime ??= performance.now() + holdMs;
+    heldFrames.push(frame);
+    if (performance.now() >= releaseTime) for (const heldFrame of heldFrames.splice(0)) controller.enqueue(heldFrame);
   };
   // The streams fail when the connection closes.
   readable.pipeThrough(new TransformStream({ transform })).pipeTo(writable).catch(() => {});
@@ -110,7 +115,7 @@ function readFrames({ readable, writable }: EncodedStreams, { peerIndex, kind }:
 
 function runWorker(read: typeof readFrames): void {
   addEventListener("rtctransform", (event) => {
-    const { transformer } = event as Event & { transformer: EncodedStreams & { options: ReceiverId } };
+    const { transformer } = event as Event & { transformer: EncodedStreams & { options: ReceiverOptions } };
     read(transformer, transformer.options, (json) => postMessage(json));
   });
   postMessage("ready");
@@ -179,8 +184,11 @@ export class FrameReader {
     return this.#peerIndexes.get(peer)!;
   }
 
-  /** Chromium bypasses a transform unless it is set in the task that creates the receiver. */
-  attachPeer(peer: RTCPeerConnection): void {
+  /**
+   * Chromium bypasses a transform unless it is set in the task that creates the receiver. The sound starts with a buffer
+   * of `audioBufferMs`, which the browser by itself would reach only by 0.15 s a second.
+   */
+  attachPeer(peer: RTCPeerConnection, audioBufferMs: number): void {
     const peerIndex = peerCount++;
     this.#peerIndexes.set(peer, peerIndex);
     if (!this.signal.aborted) handlers.set(peerIndex, this.handleFrame);
@@ -190,9 +198,10 @@ export class FrameReader {
       for (const receiver of peer.getReceivers()) {
         if (attachedReceivers.has(receiver)) continue;
         attachedReceivers.add(receiver);
-        const id = { peerIndex, kind: receiver.track.kind };
-        if (this.#worker) receiver.transform = new RTCRtpScriptTransform(this.#worker, id);
-        else if (this.#usesEncodedStreams) readFrames((receiver as LegacyReceiver).createEncodedStreams(), id, dispatchMessages);
+        const { kind } = receiver.track;
+        const options = { peerIndex, kind, holdMs: kind === "audio" ? audioBufferMs : 0 };
+        if (this.#worker) receiver.transform = new RTCRtpScriptTransform(this.#worker, options);
+        else if (this.#usesEncodedStreams) readFrames((receiver as LegacyReceiver).createEncodedStreams(), options, dispatchMessages);
       }
     };
     attachReceivers();

@@ -91,7 +91,7 @@ export class GuestGroup<Member extends Guest = Guest> {
     if (allocation.needsEstimate) for (const session of host ? [host] : viewers) session.requestReport();
     for (const [index, viewer] of viewers.entries()) {
       viewer.setMaxBitrate(allocation.maxBitrates[index]);
-      if (host) viewer.followDelay(host.view.presentation);
+      viewer.followHostDelay();
     }
     for (const [show, playback] of this.#playbacks) this.#checkPicture(show, playback);
   }
@@ -134,7 +134,7 @@ export class GuestGroup<Member extends Guest = Guest> {
     };
     const onPlaybackBlocked = () => callApp(this.options.onPlaybackBlocked);
     const options = { gateway, token, show, followsSize, onStateChange, onPlaybackBlocked };
-    const viewer = new GuestViewer({ ...options, hostVideo: host?.view.video, getPass: () => host?.getPass() }, this.owner);
+    const viewer = new GuestViewer({ ...options, hostView: host?.view, getPass: () => host?.getPass() }, this.owner);
     playback.viewer = viewer;
     viewer.setVideo(playback.video);
     this.update();

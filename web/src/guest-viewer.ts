@@ -2,6 +2,7 @@
 
 import type { Client, ClientOptions } from "./client.js";
 import type { Connection } from "./connection.js";
+import { computeAudioTarget } from "./deadline-controller.js";
 import type { GuestUsage } from "./link-allocator.js";
 import type { Pass } from "./pass-store.js";
 import { Presentation } from "./presentation.js";
@@ -11,8 +12,8 @@ import { type View, Viewer } from "./viewer.js";
 
 export interface GuestViewerOptions extends ClientOptions {
   followsSize: boolean;
-  /** The element of the host, whose pause, mute, volume and output device apply. A publisher has none. */
-  hostVideo?: HTMLVideoElement;
+  /** The host's delay applies, and its element's pause, mute, volume and output device. A publisher has none. */
+  hostView?: View;
   /** Returns the parent's pass. */
   getPass: () => Pass | undefined;
   onPlaybackBlocked: () => void;
@@ -55,14 +56,14 @@ export class GuestViewer extends Viewer<GuestViewerOptions> {
     this.view.limiter.setStrictBitrate(bitsPerSecond);
   }
 
-  followDelay(host: Presentation): void {
-    this.view.presentation.follow(host);
+  followHostDelay(): void {
+    if (this.options.hostView) this.view.presentation.follow(this.options.hostView.presentation);
   }
 
   /** Also retries a start that the browser has refused. */
   followHostElement(): void {
     const { speaker, options } = this;
-    const { paused = false, muted = false, volume = 1, sinkId = "" } = options.hostVideo ?? {};
+    const { paused = false, muted = false, volume = 1, sinkId = "" } = options.hostView?.video ?? {};
     Object.assign(speaker, { muted, volume });
     if (sinkId !== (speaker.sinkId ?? "")) speaker.setSinkId(sinkId).catch(() => {}); // The default device then stays.
     for (const element of [speaker, this.view.video]) {
@@ -78,7 +79,7 @@ export class GuestViewer extends Viewer<GuestViewerOptions> {
   }
 
   override measureUsage(): GuestUsage {
-    const needsVideo = this.#video !== undefined && !this.options.hostVideo?.paused;
+    const needsVideo = this.#video !== undefined && !this.options.hostView?.video.paused;
     return { ...super.measureUsage(), needsVideo, maxBitrate: this.#maxBitrate, lowestVideoBitrate: this.connection?.lowestVideoBitrate };
   }
 
@@ -91,6 +92,12 @@ export class GuestViewer extends Viewer<GuestViewerOptions> {
   protected override async loadPass(): Promise<Pass | undefined> {
     const pass = this.options.getPass();
     return pass && { ...pass, show: this.options.show };
+  }
+
+  /** A later session starts without one, as the host's does after the same fault. */
+  protected override getAudioBufferMs(): number {
+    const { hostView } = this.options;
+    return hostView && this.state === "connecting" ? computeAudioTarget(...hostView.presentation.measureRecentDelays()) : 0;
   }
 
   protected override adoptConnection(connection: Connection): void {

@@ -4,6 +4,7 @@
  */
 
 import type { LinkEstimate } from "./connection.js";
+import { findMedian } from "./deadline-controller.js";
 
 /** The rest of the link is for keyframes and repairs. */
 const USABLE_SHARE = 0.8;
@@ -24,6 +25,9 @@ const DEFAULT_LINK_BITRATE = 2_000_000;
 const ESTIMATE_LIFETIME_MS = 15_000;
 /** A session's first frames measure the link only roughly, so the first estimates are requested at these intervals. */
 const FIRST_ESTIMATE_INTERVALS_MS = [700, 1500, 3000];
+/** A picture with a lower limit starts at least START_INTERVAL_MS after the previous one. */
+const MIN_BURST_BITRATE = 1_000_000;
+const START_INTERVAL_MS = 700;
 /** A queue of this length halves the guests' pictures, at most once per BACKOFF_INTERVAL_MS. */
 const MAX_QUEUE_DELAY_MS = 120;
 const BACKOFF_INTERVAL_MS = 1500;
@@ -32,6 +36,8 @@ const RECOVERY_INTERVAL_MS = 10_000;
 
 /** Describes one session. */
 export interface LinkUsage {
+  /** True from the first video packet on, and so before `videoBitrate` is known. */
+  hasVideo: boolean;
   audioBitrate?: number;
   videoBitrate?: number;
   linkEstimate?: LinkEstimate;
@@ -80,22 +86,35 @@ export class LinkAllocator {
   /** Bounds the guests' pictures since the link had a queue. */
   #limit = Infinity;
   #limitTime = -Infinity;
+  #startTime = -Infinity;
   #estimateRequestTime = 0;
   #estimateRequestCount = 0;
 
   /** Earlier guests rank higher. A publisher has no `host`. */
   allocate(now: number, host: LinkUsage | undefined, guests: GuestUsage[]): Allocation {
-    const sessions = host ? [host, ...guests] : guests;
-    const estimates = sessions.flatMap(({ linkEstimate }) => (linkEstimate && now - linkEstimate.time < ESTIMATE_LIFETIME_MS ? linkEstimate.bitrate : []));
-    const linkBitrate = estimates.length > 0 ? Math.max(...estimates) : DEFAULT_LINK_BITRATE;
+    const listEstimates = ({ linkEstimate }: LinkUsage) => (linkEstimate && now - linkEstimate.time < ESTIMATE_LIFETIME_MS ? [linkEstimate.bitrate] : []);
+    // A guest's small frames measure the link less well.
+    const estimate = (host && listEstimates(host)[0]) ?? (findMedian(guests.flatMap(listEstimates)) as number | undefined);
+    const linkBitrate = estimate ?? DEFAULT_LINK_BITRATE;
     const reservedBitrate = (this.#reservedBitrate = ignoreSmallChange(this.#reservedBitrate, sum(guests.map(measureSound))));
-    const isMeasuring = estimates.length === 0 && host && host.videoBitrate !== 0 && this.#estimateRequestCount < FIRST_ESTIMATE_INTERVALS_MS.length;
-    const hostBitrate = host ? measureSound(host) + (host.videoBitrate ?? linkBitrate) : 0;
+    const hostHasVideo = host?.hasVideo && host.videoBitrate !== 0;
+    const isMeasuring = hostHasVideo && (host.videoBitrate === undefined || (estimate === undefined && this.#estimateRequestCount < FIRST_ESTIMATE_INTERVALS_MS.length));
+    const hostBitrate = host ? measureSound(host) + (host.videoBitrate ?? 0) : 0;
     const budget = isMeasuring ? 0 : USABLE_SHARE * linkBitrate - reservedBitrate - hostBitrate;
     const hasBackedOff = this.#updateLimit(now, host, guests, budget);
-    const maxBitrates = divideBudget(guests, Math.min(budget, this.#limit));
+    const maxBitrates = this.#staggerStarts(now, guests, divideBudget(guests, Math.min(budget, this.#limit)));
     const lacksPicture = guests.some(({ needsVideo }, index) => needsVideo && maxBitrates[index] === 0);
     return { reservedBitrate, maxBitrates, needsEstimate: hasBackedOff || (lacksPicture && this.#takeEstimateRequest(now)) };
+  }
+
+  /** A picture begins with a burst, from a keyframe on. Those with little room to spare start one after the other. */
+  #staggerStarts(now: number, guests: GuestUsage[], maxBitrates: number[]): number[] {
+    return maxBitrates.map((maxBitrate, index) => {
+      if (maxBitrate === 0 || guests[index].maxBitrate > 0 || maxBitrate >= MIN_BURST_BITRATE) return maxBitrate;
+      if (now - this.#startTime < START_INTERVAL_MS) return 0;
+      this.#startTime = now;
+      return maxBitrate;
+    });
   }
 
   #takeEstimateRequest(now: number): boolean {

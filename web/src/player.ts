@@ -5,7 +5,7 @@ import { callApp, requestFrameCallback } from "./compatibility.js";
 import { type Connection, sendRequest, sleep } from "./connection.js";
 import { CueScheduler } from "./cue-scheduler.js";
 import type { Cue } from "./cues.js";
-import { FrameReader, type GuestList } from "./frame-reader.js";
+import type { FrameMessages, GuestList } from "./frame-reader.js";
 import type { Gateway } from "./gateways.js";
 import { type Guest, GuestGroup } from "./guest-group.js";
 import { PassConnection } from "./pass-connection.js";
@@ -63,7 +63,6 @@ export class Player extends Viewer<PlayerOptions> {
   protected override readonly view: View;
   readonly #passes: PassStore;
   readonly #showState: ShowStateMonitor;
-  readonly #frames: FrameReader;
   readonly #guests: GuestGroup;
   #guestRevision = 0;
   #firstFrame?: Promise<unknown>;
@@ -95,13 +94,7 @@ export class Player extends Viewer<PlayerOptions> {
       },
     });
     if (options.onCue) this.#cues = new CueScheduler(presentation, this.clock, options.onCue);
-    this.#frames = new FrameReader(this.stopSignal, (frame) => {
-      if (frame.guestList) this.#handleGuestList(frame.guestList);
-      if (frame.messages.length === 0 && frame.delayMs === undefined) return;
-      presentation.handleFrame(frame);
-      this.#cues?.handleFrame(frame);
-    });
-    void this.#frames.initialization.then((isSupported) => {
+    void this.frames.initialization.then((isSupported) => {
       if (isSupported || !options.onCue) return;
       console.warn("liverelay: no cue will fire, because this browser gives a page no encoded frames");
       callApp(options.onCuesUnsupported);
@@ -208,21 +201,14 @@ export class Player extends Viewer<PlayerOptions> {
 
   protected override async loadPass(): Promise<Pass | undefined> {
     await this.#initialization;
-    await this.#frames.initialization;
     return this.#passes.pass;
   }
 
-  protected override getPeerConfiguration(): RTCConfiguration {
-    return this.#frames.peerConfiguration;
-  }
-
-  protected override preparePeer(peer: RTCPeerConnection): void {
-    this.#frames.attachPeer(peer);
-    super.preparePeer(peer);
-  }
-
-  protected override showPeer(peer: RTCPeerConnection): void {
-    super.showPeer(peer, this.#frames.getPeerIndex(peer));
+  protected override handleFrame(frame: FrameMessages): void {
+    if (frame.guestList) this.#handleGuestList(frame.guestList);
+    if (frame.messages.length === 0 && frame.delayMs === undefined) return;
+    this.view.presentation.handleFrame(frame);
+    this.#cues?.handleFrame(frame);
   }
 
   /** Also waits until the change skips no cue's frame. */

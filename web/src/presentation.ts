@@ -12,6 +12,8 @@ const MIN_LARGE_FALL_MS = 200;
 /** A follower goes by the median of this many frames, unless that is within DEADLINE_TOLERANCE_MS of the deadline. */
 const RECENT_FRAME_COUNT = 15;
 const DEADLINE_TOLERANCE_MS = 25;
+/** Older frames say less than the deadline about the delay of the sound. */
+const MAX_FRAME_AGE_MS = 2000;
 /** The least transit time rises by this much per frame, so that it follows a longer path within a minute. */
 const BASE_TRANSIT_RISE_MS = 0.1;
 
@@ -83,12 +85,17 @@ export class Presentation {
 
   /** Presents frames as long after their capture as `leader` does now. Call it regularly, instead of `handleFrame`. */
   follow(leader: Presentation): void {
-    const deadlineMs = leader.targetDelayMs;
-    const frames = leader.#recentFrames;
-    const delayMs = findMedian(frames.map((frame) => frame.delayMs)) ?? deadlineMs;
-    const isAtDeadline = Math.abs(delayMs - deadlineMs) <= DEADLINE_TOLERANCE_MS;
-    this.#controller?.followDelay(isAtDeadline ? deadlineMs : delayMs, findMedian(frames.map((frame) => frame.transitTimeMs)));
-    this.#setTargetDelay(deadlineMs);
+    this.#controller?.followDelay(...leader.measureRecentDelays());
+    this.#setTargetDelay(leader.targetDelayMs);
+  }
+
+  /** Returns the recent time from the capture to the screen, or else the deadline, and that to the arrival. */
+  measureRecentDelays(): [delayMs: number, transitTimeMs?: number] {
+    const isCurrent = this.reportsFrames && performance.now() - (this.frame?.displayTime ?? 0) < MAX_FRAME_AGE_MS;
+    const frames = isCurrent || this.targetDelayMs === 0 ? this.#recentFrames : [];
+    const delayMs = findMedian(frames.map((frame) => frame.delayMs)) ?? this.targetDelayMs;
+    const isAtDeadline = Math.abs(delayMs - this.targetDelayMs) <= DEADLINE_TOLERANCE_MS;
+    return [isAtDeadline ? this.targetDelayMs : delayMs, findMedian(this.#recentFrames.map((frame) => frame.transitTimeMs))];
   }
 
   /** Returns how long even the fastest recent frame has waited on its way, or undefined if no frames are presented. */

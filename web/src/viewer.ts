@@ -3,7 +3,8 @@
 import { BitrateMeter } from "./bitrate-meter.js";
 import { Client, type ClientOptions, POLL_INTERVAL_MS } from "./client.js";
 import { addListener, throwIfAborted } from "./compatibility.js";
-import { type Connection, type RenditionLimits, StatusError, isFinalError, sleep } from "./connection.js";
+import { type Connection, type LinkEstimate, StatusError, isFinalError, sleep } from "./connection.js";
+import { type FrameMessages, FrameReader } from "./frame-reader.js";
 import type { LinkUsage } from "./link-allocator.js";
 import { PassConnection } from "./pass-connection.js";
 import { StartMode, loadBrowserProfile } from "./pass-offer.js";
@@ -39,7 +40,10 @@ export interface View {
 export abstract class Viewer<Options extends ClientOptions> extends Client<Options> {
   protected abstract view: View;
   protected readonly reporter = new PlaybackReporter(() => this.delayMs);
+  protected readonly frames = new FrameReader(this.stopSignal, (frame) => this.handleFrame(frame));
   readonly #meters = { audio: new BitrateMeter(), video: new BitrateMeter() };
+  /** The latest two of any session, the newer first. */
+  #linkEstimates: LinkEstimate[] = [];
   /** When each relay last failed or asked this viewer to move. */
   readonly #failureTimes = new Map<string, number>();
 
@@ -49,6 +53,13 @@ export abstract class Viewer<Options extends ClientOptions> extends Client<Optio
 
   /** Resolves once a session may be opened, to the pass for it if there is one. */
   protected abstract loadPass(): Promise<Pass | undefined>;
+
+  /** Receives the messages in the show's frames. */
+  protected handleFrame(_frame: FrameMessages): void {}
+  /** Returns the buffer with which a new session's sound starts. */
+  protected getAudioBufferMs(): number {
+    return 0;
+  }
 
   /** When the frame on screen was captured, on the clock of `getServerTime`. */
   get captureTime(): number | undefined {
@@ -61,12 +72,12 @@ export abstract class Viewer<Options extends ClientOptions> extends Client<Optio
   }
 
   protected override createConnection(): SignaledConnection {
-    return new SignaledConnection(this.getPeerConfiguration());
+    return new SignaledConnection(this.frames.peerConfiguration);
   }
 
   protected override addTransceivers(peer: RTCPeerConnection): void {
     for (const kind of ["video", "audio"]) peer.addTransceiver(kind, { direction: "recvonly" });
-    this.preparePeer(peer);
+    this.#preparePeer(peer);
   }
 
   protected override async openConnection(signal: AbortSignal): Promise<Connection> {
@@ -97,32 +108,26 @@ export abstract class Viewer<Options extends ClientOptions> extends Client<Optio
   }
 
   protected override handlePoll(): void {
-    this.reporter.updateLimits(() => this.measureLimits());
+    for (const kind of ["audio", "video"] as const) this.#meters[kind].addSample(performance.now(), this.connection?.byteCounts[kind] ?? 0);
+    this.reporter.updateLimits(() => this.view.limiter.measureLimits());
     this.reporter.takeSample(this.state === "connected");
   }
 
-  protected showPeer(peer: RTCPeerConnection, peerIndex = 0): void {
+  protected showPeer(peer: RTCPeerConnection): void {
     this.view.output.attachPeer(peer);
-    this.view.presentation.setPeer(peer, peerIndex);
-  }
-
-  protected getPeerConfiguration(): RTCConfiguration {
-    return {};
-  }
-
-  protected preparePeer(peer: RTCPeerConnection): void {
-    this.view.output.preparePeer(peer);
-  }
-
-  protected measureLimits(): RenditionLimits {
-    return this.view.limiter.measureLimits();
+    this.view.presentation.setPeer(peer, this.frames.getPeerIndex(peer));
   }
 
   /** Describes the current session for a LinkAllocator. */
   protected measureUsage(): LinkUsage {
-    const { byteCounts, linkEstimate } = this.connection ?? {};
-    const [audioBitrate, videoBitrate] = (["audio", "video"] as const).map((kind) => this.#meters[kind].addSample(performance.now(), byteCounts?.[kind] ?? 0));
-    return { audioBitrate, videoBitrate, linkEstimate, queueDelayMs: this.view.presentation.measureQueueDelay() };
+    const { audio, video } = this.#meters;
+    const latest = this.connection?.linkEstimate;
+    if (latest && latest !== this.#linkEstimates[0]) this.#linkEstimates = [latest, ...this.#linkEstimates.slice(0, 1)];
+    // A single estimate can be far too high, above all a session's first.
+    const linkEstimate = this.#linkEstimates[0] && { ...this.#linkEstimates[0], bitrate: Math.min(...this.#linkEstimates.map(({ bitrate }) => bitrate)) };
+    const hasVideo = Boolean(this.connection?.videoPacketCount || this.view.presentation.frame);
+    const queueDelayMs = this.view.presentation.measureQueueDelay();
+    return { hasVideo, audioBitrate: audio.bitrate, videoBitrate: video.bitrate, linkEstimate, queueDelayMs };
   }
 
   /** Replaces the session soon, because a new one reaches a lower delay sooner. */
@@ -146,13 +151,18 @@ export abstract class Viewer<Options extends ClientOptions> extends Client<Optio
     }
   }
 
+  #preparePeer(peer: RTCPeerConnection): void {
+    this.frames.attachPeer(peer, this.getAudioBufferMs());
+    this.view.output.preparePeer(peer);
+  }
+
   #recordFailure(relayId: string): void {
     this.#failureTimes.set(relayId, performance.now());
   }
 
   async #postOffer(signal: AbortSignal): Promise<Connection> {
     throwIfAborted(signal);
-    const limits = this.measureLimits();
+    const limits = this.view.limiter.measureLimits();
     const parameters = Object.entries(limits).filter(([, value]) => value > 0);
     const connection = await this.negotiate(Object.fromEntries(parameters.map(([name, value]) => [name, String(value)])));
     connection.limits = limits;
@@ -161,6 +171,7 @@ export abstract class Viewer<Options extends ClientOptions> extends Client<Optio
 
   /** Connects with the pass if there is one, and otherwise with a POST. */
   async #joinShow(start: StartMode, signal: AbortSignal): Promise<Connection> {
+    await this.frames.initialization;
     const pass = await this.loadPass();
     const browser = pass && (await loadBrowserProfile().catch(() => undefined));
     if (!pass || !browser) return this.#postOffer(signal);
@@ -168,9 +179,9 @@ export abstract class Viewer<Options extends ClientOptions> extends Client<Optio
     const { ageMs } = this.reporter;
     const gateway = pass.gateway ?? this.gateways.preferred;
     const join = { pass, relay, browser, start, ageMs, gateway, endpoint: this.buildShowUrl(gateway, "whep") };
-    const direct = new PassConnection(join, this.getPeerConfiguration());
-    direct.limits = this.measureLimits();
-    this.preparePeer(direct.peer);
+    const direct = new PassConnection(join, this.frames.peerConfiguration);
+    direct.limits = this.view.limiter.measureLimits();
+    this.#preparePeer(direct.peer);
     try {
       return await this.#hedgeWithOffer(direct, signal);
     } finally {

@@ -1,5 +1,6 @@
 export declare class BitrateMeter {
     #private;
-    /** Returns bits per second once that is known. It keeps its value while a new session's `byteCount` starts from 0. */
-    addSample(time: number, byteCount: number): number | undefined;
+    /** In bits per second. It keeps its value while a new session's count starts from 0. */
+    bitrate?: number;
+    addSample(time: number, byteCount: number): void;
 }

@@ -9,24 +9,23 @@ var __classPrivateFieldSet = (this && this.__classPrivateFieldSet) || function (
     if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot write private member to an object whose class did not declare it");
     return (kind === "a" ? f.call(receiver, value) : f ? f.value = value : state.set(receiver, value)), value;
 };
-var _BitrateMeter_samples, _BitrateMeter_bitrate;
+var _BitrateMeter_samples;
 /** Covers a keyframe interval. */
 const WINDOW_MS = 2000;
 const FIRST_WINDOW_MS = 300;
 export class BitrateMeter {
     constructor() {
         _BitrateMeter_samples.set(this, []);
-        _BitrateMeter_bitrate.set(this, void 0);
     }
-    /** Returns bits per second once that is known. It keeps its value while a new session's `byteCount` starts from 0. */
     addSample(time, byteCount) {
+        if (byteCount === 0 && this.bitrate === undefined)
+            return;
         __classPrivateFieldSet(this, _BitrateMeter_samples, __classPrivateFieldGet(this, _BitrateMeter_samples, "f").filter((sample) => time - sample.time <= WINDOW_MS && sample.byteCount <= byteCount), "f");
         __classPrivateFieldGet(this, _BitrateMeter_samples, "f").push({ time, byteCount });
         const [first] = __classPrivateFieldGet(this, _BitrateMeter_samples, "f");
-        const minWindowMs = __classPrivateFieldGet(this, _BitrateMeter_bitrate, "f") === undefined ? FIRST_WINDOW_MS : WINDOW_MS / 2;
+        const minWindowMs = this.bitrate === undefined ? FIRST_WINDOW_MS : WINDOW_MS / 2;
         if (time - first.time >= minWindowMs)
-            __classPrivateFieldSet(this, _BitrateMeter_bitrate, (8000 * (byteCount - first.byteCount)) / (time - first.time), "f");
-        return __classPrivateFieldGet(this, _BitrateMeter_bitrate, "f");
+            this.bitrate = (8000 * (byteCount - first.byteCount)) / (time - first.time);
     }
 }
-_BitrateMeter_samples = new WeakMap(), _BitrateMeter_bitrate = new WeakMap();
+_BitrateMeter_samples = new WeakMap();

@@ -3,6 +3,8 @@
  * in the playout-delay extension, and the browser uses the larger of both values. See journal/browser-deadline.md.
  */
 export declare const findMedian: (values: number[]) => number;
+/** Returns the audio's target for a delay from the capture, of which the way to the browser takes `transitTimeMs`. */
+export declare const computeAudioTarget: (delayMs: number, transitTimeMs?: number) => number;
 export declare class DeadlineController {
     #private;
     private readonly peer;

@@ -37,6 +37,8 @@ const AUDIO_TOLERANCE_MS = 40;
 const FRAME_TIMEOUT_MS = 2000;
 export const findMedian = (values) => [...values].sort((a, b) => a - b)[values.length >> 1];
 const clamp = (value, low, high) => Math.min(Math.max(value, low), high);
+/** Returns the audio's target for a delay from the capture, of which the way to the browser takes `transitTimeMs`. */
+export const computeAudioTarget = (delayMs, transitTimeMs = USUAL_TRANSIT_TIME_MS) => Math.max(0, delayMs - transitTimeMs - AUDIO_MARGIN_MS);
 export class DeadlineController {
     constructor(peer) {
         _DeadlineController_instances.add(this);
@@ -56,7 +58,7 @@ export class DeadlineController {
         __classPrivateFieldSet(this, _DeadlineController_presentationDelayMs, delayMs, "f");
         // The relay moves the video gradually.
         __classPrivateFieldGet(this, _DeadlineController_instances, "m", _DeadlineController_setTarget).call(this, "video", 0);
-        __classPrivateFieldGet(this, _DeadlineController_instances, "m", _DeadlineController_setTarget).call(this, "audio", delayMs - USUAL_TRANSIT_TIME_MS - AUDIO_MARGIN_MS);
+        __classPrivateFieldGet(this, _DeadlineController_instances, "m", _DeadlineController_setTarget).call(this, "audio", computeAudioTarget(delayMs));
     }
     /** Steers to the delay of another show, which may change at each call. */
     followDelay(delayMs, transitTimeMs = USUAL_TRANSIT_TIME_MS) {
@@ -88,7 +90,7 @@ export class DeadlineController {
     }
 }
 _DeadlineController_presentationDelayMs = new WeakMap(), _DeadlineController_delaysMs = new WeakMap(), _DeadlineController_transitTimesMs = new WeakMap(), _DeadlineController_isFollowing = new WeakMap(), _DeadlineController_frameTime = new WeakMap(), _DeadlineController_targetsMs = new WeakMap(), _DeadlineController_instances = new WeakSet(), _DeadlineController_updateAudioTarget = function _DeadlineController_updateAudioTarget(remainingMs) {
-    const targetMs = Math.max(0, remainingMs - AUDIO_MARGIN_MS);
+    const targetMs = computeAudioTarget(remainingMs, 0);
     const isOutdated = Math.abs(targetMs - __classPrivateFieldGet(this, _DeadlineController_targetsMs, "f").audio) > AUDIO_TOLERANCE_MS;
     if (isOutdated)
         __classPrivateFieldGet(this, _DeadlineController_instances, "m", _DeadlineController_setTarget).call(this, "audio", targetMs);

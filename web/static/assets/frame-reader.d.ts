@@ -39,6 +39,9 @@ export declare class FrameReader {
     /** The options that a connection needs for `attachPeer`. */
     get peerConfiguration(): RTCConfiguration;
     getPeerIndex(peer: RTCPeerConnection): number;
-    /** Chromium bypasses a transform unless it is set in the task that creates the receiver. */
-    attachPeer(peer: RTCPeerConnection): void;
+    /**
+     * Chromium bypasses a transform unless it is set in the task that creates the receiver. The sound starts with a buffer
+     * of `audioBufferMs`, which the browser by itself would reach only by 0.15 s a second.
+     */
+    attachPeer(peer: RTCPeerConnection, audioBufferMs: number): void;
 }

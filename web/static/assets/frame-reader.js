@@ -12,7 +12,7 @@ var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (
 };
 var _FrameReader_worker, _FrameReader_usesEncodedStreams, _FrameReader_peerIndexes;
 /** Passes on each frame, and calls `post` with FrameMessages as JSON. It also runs in a worker, and so can use nothing else of this module. */
-function readFrames({ readable, writable }, { peerIndex, kind }, post) {
+function readFrames({ readable, writable }, { peerIndex, kind, holdMs }, post) {
     const cueMarker = "liverelay-cues-1";
     const delayMarker = "liverelay-time-1";
     // No cue's data can match, because the marker would end in a string, and `revision` follow that string at once.
@@ -76,6 +76,8 @@ function readFrames({ readable, writable }, { peerIndex, kind }, post) {
             return undefined; // An exception would end the stream.
         }
     };
+    const heldFrames = [];
+    let releaseTime;
     let previousDelayMs = 0;
     const transform = (frame, controller) => {
         var _a;
@@ -90,7 +92,11 @@ function readFrames({ readable, writable }, { peerIndex, kind }, post) {
             post(JSON.stringify({ peerIndex, kind, rtpTimestamp, messages, guestList, delayMs: delayMs === previousDelayMs ? undefined : delayMs }));
         }
         previousDelayMs = delayMs;
-        controller.enqueue(frame);
+        releaseTime !== null && releaseTime !== void 0 ? releaseTime : (releaseTime = performance.now() + holdMs);
+        heldFrames.push(frame);
+        if (performance.now() >= releaseTime)
+            for (const heldFrame of heldFrames.splice(0))
+                controller.enqueue(heldFrame);
     };
     // The streams fail when the connection closes.
     readable.pipeThrough(new TransformStream({ transform })).pipeTo(writable).catch(() => { });
@@ -156,8 +162,11 @@ export class FrameReader {
     getPeerIndex(peer) {
         return __classPrivateFieldGet(this, _FrameReader_peerIndexes, "f").get(peer);
     }
-    /** Chromium bypasses a transform unless it is set in the task that creates the receiver. */
-    attachPeer(peer) {
+    /**
+     * Chromium bypasses a transform unless it is set in the task that creates the receiver. The sound starts with a buffer
+     * of `audioBufferMs`, which the browser by itself would reach only by 0.15 s a second.
+     */
+    attachPeer(peer, audioBufferMs) {
         const peerIndex = peerCount++;
         __classPrivateFieldGet(this, _FrameReader_peerIndexes, "f").set(peer, peerIndex);
         if (!this.signal.aborted)
@@ -169,11 +178,12 @@ export class FrameReader {
                 if (attachedReceivers.has(receiver))
                     continue;
                 attachedReceivers.add(receiver);
-                const id = { peerIndex, kind: receiver.track.kind };
+                const { kind } = receiver.track;
+                const options = { peerIndex, kind, holdMs: kind === "audio" ? audioBufferMs : 0 };
                 if (__classPrivateFieldGet(this, _FrameReader_worker, "f"))
-                    receiver.transform = new RTCRtpScriptTransform(__classPrivateFieldGet(this, _FrameReader_worker, "f"), id);
+                    receiver.transform = new RTCRtpScriptTransform(__classPrivateFieldGet(this, _FrameReader_worker, "f"), options);
                 else if (__classPrivateFieldGet(this, _FrameReader_usesEncodedStreams, "f"))
-                    readFrames(receiver.createEncodedStreams(), id, dispatchMessages);
+                    readFrames(receiver.createEncodedStreams(), options, dispatchMessages);
             }
         };
         attachReceivers();

@@ -66,8 +66,7 @@ export class GuestGroup {
                 session.requestReport();
         for (const [index, viewer] of viewers.entries()) {
             viewer.setMaxBitrate(allocation.maxBitrates[index]);
-            if (host)
-                viewer.followDelay(host.view.presentation);
+            viewer.followHostDelay();
         }
         for (const [show, playback] of __classPrivateFieldGet(this, _GuestGroup_playbacks, "f"))
             __classPrivateFieldGet(this, _GuestGroup_instances, "m", _GuestGroup_checkPicture).call(this, show, playback);
@@ -122,7 +121,7 @@ _GuestGroup_playbacks = new WeakMap(), _GuestGroup_allocator = new WeakMap(), _G
     };
     const onPlaybackBlocked = () => callApp(this.options.onPlaybackBlocked);
     const options = { gateway, token, show, followsSize, onStateChange, onPlaybackBlocked };
-    const viewer = new GuestViewer({ ...options, hostVideo: host === null || host === void 0 ? void 0 : host.view.video, getPass: () => host === null || host === void 0 ? void 0 : host.getPass() }, this.owner);
+    const viewer = new GuestViewer({ ...options, hostView: host === null || host === void 0 ? void 0 : host.view, getPass: () => host === null || host === void 0 ? void 0 : host.getPass() }, this.owner);
     playback.viewer = viewer;
     viewer.setVideo(playback.video);
     this.update();

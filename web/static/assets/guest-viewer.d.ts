@@ -3,12 +3,11 @@ import type { Client, ClientOptions } from "./client.js";
 import type { Connection } from "./connection.js";
 import type { GuestUsage } from "./link-allocator.js";
 import type { Pass } from "./pass-store.js";
-import { Presentation } from "./presentation.js";
 import { type View, Viewer } from "./viewer.js";
 export interface GuestViewerOptions extends ClientOptions {
     followsSize: boolean;
-    /** The element of the host, whose pause, mute, volume and output device apply. A publisher has none. */
-    hostVideo?: HTMLVideoElement;
+    /** The host's delay applies, and its element's pause, mute, volume and output device. A publisher has none. */
+    hostView?: View;
     /** Returns the parent's pass. */
     getPass: () => Pass | undefined;
     onPlaybackBlocked: () => void;
@@ -29,12 +28,14 @@ export declare class GuestViewer extends Viewer<GuestViewerOptions> {
     setVideo(video?: HTMLVideoElement): void;
     /** 0 is sound only. */
     setMaxBitrate(bitsPerSecond: number): void;
-    followDelay(host: Presentation): void;
+    followHostDelay(): void;
     /** Also retries a start that the browser has refused. */
     followHostElement(): void;
     requestReport(): void;
     measureUsage(): GuestUsage;
     stop(error?: Error): void;
     protected loadPass(): Promise<Pass | undefined>;
+    /** A later session starts without one, as the host's does after the same fault. */
+    protected getAudioBufferMs(): number;
     protected adoptConnection(connection: Connection): void;
 }

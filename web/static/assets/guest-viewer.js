@@ -11,6 +11,7 @@ var __classPrivateFieldSet = (this && this.__classPrivateFieldSet) || function (
     return (kind === "a" ? f.call(receiver, value) : f ? f.value = value : state.set(receiver, value)), value;
 };
 var _GuestViewer_instances, _GuestViewer_video, _GuestViewer_viewLifetime, _GuestViewer_maxBitrate, _GuestViewer_createView, _GuestViewer_releaseView;
+import { computeAudioTarget } from "./deadline-controller.js";
 import { Presentation } from "./presentation.js";
 import { RenditionLimiter } from "./rendition-limits.js";
 import { VideoOutput } from "./video-output.js";
@@ -50,16 +51,18 @@ export class GuestViewer extends Viewer {
         __classPrivateFieldSet(this, _GuestViewer_maxBitrate, bitsPerSecond, "f");
         this.view.limiter.setStrictBitrate(bitsPerSecond);
     }
-    followDelay(host) {
-        this.view.presentation.follow(host);
+    followHostDelay() {
+        if (this.options.hostView)
+            this.view.presentation.follow(this.options.hostView.presentation);
     }
     /** Also retries a start that the browser has refused. */
     followHostElement() {
-        var _a, _b;
+        var _a;
+        var _b, _c;
         const { speaker, options } = this;
-        const { paused = false, muted = false, volume = 1, sinkId = "" } = (_a = options.hostVideo) !== null && _a !== void 0 ? _a : {};
+        const { paused = false, muted = false, volume = 1, sinkId = "" } = (_b = (_a = options.hostView) === null || _a === void 0 ? void 0 : _a.video) !== null && _b !== void 0 ? _b : {};
         Object.assign(speaker, { muted, volume });
-        if (sinkId !== ((_b = speaker.sinkId) !== null && _b !== void 0 ? _b : ""))
+        if (sinkId !== ((_c = speaker.sinkId) !== null && _c !== void 0 ? _c : ""))
             speaker.setSinkId(sinkId).catch(() => { }); // The default device then stays.
         for (const element of [speaker, this.view.video]) {
             if (paused)
@@ -74,7 +77,7 @@ export class GuestViewer extends Viewer {
     }
     measureUsage() {
         var _a, _b;
-        const needsVideo = __classPrivateFieldGet(this, _GuestViewer_video, "f") !== undefined && !((_a = this.options.hostVideo) === null || _a === void 0 ? void 0 : _a.paused);
+        const needsVideo = __classPrivateFieldGet(this, _GuestViewer_video, "f") !== undefined && !((_a = this.options.hostView) === null || _a === void 0 ? void 0 : _a.video.paused);
         return { ...super.measureUsage(), needsVideo, maxBitrate: __classPrivateFieldGet(this, _GuestViewer_maxBitrate, "f"), lowestVideoBitrate: (_b = this.connection) === null || _b === void 0 ? void 0 : _b.lowestVideoBitrate };
     }
     stop(error) {
@@ -86,6 +89,11 @@ export class GuestViewer extends Viewer {
     async loadPass() {
         const pass = this.options.getPass();
         return pass && { ...pass, show: this.options.show };
+    }
+    /** A later session starts without one, as the host's does after the same fault. */
+    getAudioBufferMs() {
+        const { hostView } = this.options;
+        return hostView && this.state === "connecting" ? computeAudioTarget(...hostView.presentation.measureRecentDelays()) : 0;
     }
     adoptConnection(connection) {
         super.adoptConnection(connection);

@@ -5,6 +5,8 @@
 import type { LinkEstimate } from "./connection.js";
 /** Describes one session. */
 export interface LinkUsage {
+    /** True from the first video packet on, and so before `videoBitrate` is known. */
+    hasVideo: boolean;
     audioBitrate?: number;
     videoBitrate?: number;
     linkEstimate?: LinkEstimate;

@@ -13,7 +13,8 @@ var __classPrivateFieldSet = (this && this.__classPrivateFieldSet) || function (
     if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot write private member to an object whose class did not declare it");
     return (kind === "a" ? f.call(receiver, value) : f ? f.value = value : state.set(receiver, value)), value;
 };
-var _LinkAllocator_instances, _LinkAllocator_reservedBitrate, _LinkAllocator_limit, _LinkAllocator_limitTime, _LinkAllocator_estimateRequestTime, _LinkAllocator_estimateRequestCount, _LinkAllocator_takeEstimateRequest, _LinkAllocator_updateLimit;
+var _LinkAllocator_instances, _LinkAllocator_reservedBitrate, _LinkAllocator_limit, _LinkAllocator_limitTime, _LinkAllocator_startTime, _LinkAllocator_estimateRequestTime, _LinkAllocator_estimateRequestCount, _LinkAllocator_staggerStarts, _LinkAllocator_takeEstimateRequest, _LinkAllocator_updateLimit;
+import { findMedian } from "./deadline-controller.js";
 /** The rest of the link is for keyframes and repairs. */
 const USABLE_SHARE = 0.8;
 /** Opus of 32 kbit/s and its packets' overhead. A guest's sound counts as this much even while it does not flow. */
@@ -33,6 +34,9 @@ const DEFAULT_LINK_BITRATE = 2000000;
 const ESTIMATE_LIFETIME_MS = 15000;
 /** A session's first frames measure the link only roughly, so the first estimates are requested at these intervals. */
 const FIRST_ESTIMATE_INTERVALS_MS = [700, 1500, 3000];
+/** A picture with a lower limit starts at least START_INTERVAL_MS after the previous one. */
+const MIN_BURST_BITRATE = 1000000;
+const START_INTERVAL_MS = 700;
 /** A queue of this length halves the guests' pictures, at most once per BACKOFF_INTERVAL_MS. */
 const MAX_QUEUE_DELAY_MS = 120;
 const BACKOFF_INTERVAL_MS = 1500;
@@ -65,26 +69,38 @@ export class LinkAllocator {
         /** Bounds the guests' pictures since the link had a queue. */
         _LinkAllocator_limit.set(this, Infinity);
         _LinkAllocator_limitTime.set(this, -Infinity);
+        _LinkAllocator_startTime.set(this, -Infinity);
         _LinkAllocator_estimateRequestTime.set(this, 0);
         _LinkAllocator_estimateRequestCount.set(this, 0);
     }
     /** Earlier guests rank higher. A publisher has no `host`. */
     allocate(now, host, guests) {
-        var _a;
-        const sessions = host ? [host, ...guests] : guests;
-        const estimates = sessions.flatMap(({ linkEstimate }) => (linkEstimate && now - linkEstimate.time < ESTIMATE_LIFETIME_MS ? linkEstimate.bitrate : []));
-        const linkBitrate = estimates.length > 0 ? Math.max(...estimates) : DEFAULT_LINK_BITRATE;
+        var _a, _b;
+        const listEstimates = ({ linkEstimate }) => (linkEstimate && now - linkEstimate.time < ESTIMATE_LIFETIME_MS ? [linkEstimate.bitrate] : []);
+        // A guest's small frames measure the link less well.
+        const estimate = (_a = (host && listEstimates(host)[0])) !== null && _a !== void 0 ? _a : findMedian(guests.flatMap(listEstimates));
+        const linkBitrate = estimate !== null && estimate !== void 0 ? estimate : DEFAULT_LINK_BITRATE;
         const reservedBitrate = (__classPrivateFieldSet(this, _LinkAllocator_reservedBitrate, ignoreSmallChange(__classPrivateFieldGet(this, _LinkAllocator_reservedBitrate, "f"), sum(guests.map(measureSound))), "f"));
-        const isMeasuring = estimates.length === 0 && host && host.videoBitrate !== 0 && __classPrivateFieldGet(this, _LinkAllocator_estimateRequestCount, "f") < FIRST_ESTIMATE_INTERVALS_MS.length;
-        const hostBitrate = host ? measureSound(host) + ((_a = host.videoBitrate) !== null && _a !== void 0 ? _a : linkBitrate) : 0;
+        const hostHasVideo = (host === null || host === void 0 ? void 0 : host.hasVideo) && host.videoBitrate !== 0;
+        const isMeasuring = hostHasVideo && (host.videoBitrate === undefined || (estimate === undefined && __classPrivateFieldGet(this, _LinkAllocator_estimateRequestCount, "f") < FIRST_ESTIMATE_INTERVALS_MS.length));
+        const hostBitrate = host ? measureSound(host) + ((_b = host.videoBitrate) !== null && _b !== void 0 ? _b : 0) : 0;
         const budget = isMeasuring ? 0 : USABLE_SHARE * linkBitrate - reservedBitrate - hostBitrate;
         const hasBackedOff = __classPrivateFieldGet(this, _LinkAllocator_instances, "m", _LinkAllocator_updateLimit).call(this, now, host, guests, budget);
-        const maxBitrates = divideBudget(guests, Math.min(budget, __classPrivateFieldGet(this, _LinkAllocator_limit, "f")));
+        const maxBitrates = __classPrivateFieldGet(this, _LinkAllocator_instances, "m", _LinkAllocator_staggerStarts).call(this, now, guests, divideBudget(guests, Math.min(budget, __classPrivateFieldGet(this, _LinkAllocator_limit, "f"))));
         const lacksPicture = guests.some(({ needsVideo }, index) => needsVideo && maxBitrates[index] === 0);
         return { reservedBitrate, maxBitrates, needsEstimate: hasBackedOff || (lacksPicture && __classPrivateFieldGet(this, _LinkAllocator_instances, "m", _LinkAllocator_takeEstimateRequest).call(this, now)) };
     }
 }
-_LinkAllocator_reservedBitrate = new WeakMap(), _LinkAllocator_limit = new WeakMap(), _LinkAllocator_limitTime = new WeakMap(), _LinkAllocator_estimateRequestTime = new WeakMap(), _LinkAllocator_estimateRequestCount = new WeakMap(), _LinkAllocator_instances = new WeakSet(), _LinkAllocator_takeEstimateRequest = function _LinkAllocator_takeEstimateRequest(now) {
+_LinkAllocator_reservedBitrate = new WeakMap(), _LinkAllocator_limit = new WeakMap(), _LinkAllocator_limitTime = new WeakMap(), _LinkAllocator_startTime = new WeakMap(), _LinkAllocator_estimateRequestTime = new WeakMap(), _LinkAllocator_estimateRequestCount = new WeakMap(), _LinkAllocator_instances = new WeakSet(), _LinkAllocator_staggerStarts = function _LinkAllocator_staggerStarts(now, guests, maxBitrates) {
+    return maxBitrates.map((maxBitrate, index) => {
+        if (maxBitrate === 0 || guests[index].maxBitrate > 0 || maxBitrate >= MIN_BURST_BITRATE)
+            return maxBitrate;
+        if (now - __classPrivateFieldGet(this, _LinkAllocator_startTime, "f") < START_INTERVAL_MS)
+            return 0;
+        __classPrivateFieldSet(this, _LinkAllocator_startTime, now, "f");
+        return maxBitrate;
+    });
+}, _LinkAllocator_takeEstimateRequest = function _LinkAllocator_takeEstimateRequest(now) {
     var _a;
     var _b, _c;
     if (now < __classPrivateFieldGet(this, _LinkAllocator_estimateRequestTime, "f"))

@@ -2,6 +2,7 @@
 import { type ClientOptions } from "./client.js";
 import { type Connection } from "./connection.js";
 import type { Cue } from "./cues.js";
+import type { FrameMessages } from "./frame-reader.js";
 import { type Guest } from "./guest-group.js";
 import { type Pass, type PassDocument } from "./pass-store.js";
 import { type ShowState } from "./show-state.js";
@@ -67,9 +68,7 @@ export declare class Player extends Viewer<PlayerOptions> {
     protected hasMedia(): boolean;
     protected handlePoll(): void;
     protected loadPass(): Promise<Pass | undefined>;
-    protected getPeerConfiguration(): RTCConfiguration;
-    protected preparePeer(peer: RTCPeerConnection): void;
-    protected showPeer(peer: RTCPeerConnection): void;
+    protected handleFrame(frame: FrameMessages): void;
     /** Also waits until the change skips no cue's frame. */
     protected waitForHandoverFrame(playing: Connection, next: Connection, canWait: () => boolean): Promise<void>;
 }

@@ -10,12 +10,11 @@ var __classPrivateFieldSet = (this && this.__classPrivateFieldSet) || function (
     if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot write private member to an object whose class did not declare it");
     return (kind === "a" ? f.call(receiver, value) : f ? f.value = value : state.set(receiver, value)), value;
 };
-var _Player_instances, _Player_passes, _Player_showState, _Player_frames, _Player_guests, _Player_guestRevision, _Player_firstFrame, _Player_cues, _Player_initialization, _Player_handleGuestList, _Player_getGuestPass, _Player_prepareRequest, _Player_fetchShowState;
+var _Player_instances, _Player_passes, _Player_showState, _Player_guests, _Player_guestRevision, _Player_firstFrame, _Player_cues, _Player_initialization, _Player_handleGuestList, _Player_getGuestPass, _Player_prepareRequest, _Player_fetchShowState;
 import { POLL_INTERVAL_MS } from "./client.js";
 import { callApp, requestFrameCallback } from "./compatibility.js";
 import { sendRequest, sleep } from "./connection.js";
 import { CueScheduler } from "./cue-scheduler.js";
-import { FrameReader } from "./frame-reader.js";
 import { GuestGroup } from "./guest-group.js";
 import { PassConnection } from "./pass-connection.js";
 import { loadBrowserProfile } from "./pass-offer.js";
@@ -38,7 +37,6 @@ export class Player extends Viewer {
         _Player_instances.add(this);
         _Player_passes.set(this, void 0);
         _Player_showState.set(this, void 0);
-        _Player_frames.set(this, void 0);
         _Player_guests.set(this, void 0);
         _Player_guestRevision.set(this, 0);
         _Player_firstFrame.set(this, void 0);
@@ -68,16 +66,7 @@ export class Player extends Viewer {
         }), "f");
         if (options.onCue)
             __classPrivateFieldSet(this, _Player_cues, new CueScheduler(presentation, this.clock, options.onCue), "f");
-        __classPrivateFieldSet(this, _Player_frames, new FrameReader(this.stopSignal, (frame) => {
-            var _a;
-            if (frame.guestList)
-                __classPrivateFieldGet(this, _Player_instances, "m", _Player_handleGuestList).call(this, frame.guestList);
-            if (frame.messages.length === 0 && frame.delayMs === undefined)
-                return;
-            presentation.handleFrame(frame);
-            (_a = __classPrivateFieldGet(this, _Player_cues, "f")) === null || _a === void 0 ? void 0 : _a.handleFrame(frame);
-        }), "f");
-        void __classPrivateFieldGet(this, _Player_frames, "f").initialization.then((isSupported) => {
+        void this.frames.initialization.then((isSupported) => {
             if (isSupported || !options.onCue)
                 return;
             console.warn("liverelay: no cue will fire, because this browser gives a page no encoded frames");
@@ -182,18 +171,16 @@ export class Player extends Viewer {
     }
     async loadPass() {
         await __classPrivateFieldGet(this, _Player_initialization, "f");
-        await __classPrivateFieldGet(this, _Player_frames, "f").initialization;
         return __classPrivateFieldGet(this, _Player_passes, "f").pass;
     }
-    getPeerConfiguration() {
-        return __classPrivateFieldGet(this, _Player_frames, "f").peerConfiguration;
-    }
-    preparePeer(peer) {
-        __classPrivateFieldGet(this, _Player_frames, "f").attachPeer(peer);
-        super.preparePeer(peer);
-    }
-    showPeer(peer) {
-        super.showPeer(peer, __classPrivateFieldGet(this, _Player_frames, "f").getPeerIndex(peer));
+    handleFrame(frame) {
+        var _a;
+        if (frame.guestList)
+            __classPrivateFieldGet(this, _Player_instances, "m", _Player_handleGuestList).call(this, frame.guestList);
+        if (frame.messages.length === 0 && frame.delayMs === undefined)
+            return;
+        this.view.presentation.handleFrame(frame);
+        (_a = __classPrivateFieldGet(this, _Player_cues, "f")) === null || _a === void 0 ? void 0 : _a.handleFrame(frame);
     }
     /** Also waits until the change skips no cue's frame. */
     async waitForHandoverFrame(playing, next, canWait) {
@@ -211,7 +198,7 @@ export class Player extends Viewer {
         while (canWait() && cues.hasPendingCues);
     }
 }
-_Player_passes = new WeakMap(), _Player_showState = new WeakMap(), _Player_frames = new WeakMap(), _Player_guests = new WeakMap(), _Player_guestRevision = new WeakMap(), _Player_firstFrame = new WeakMap(), _Player_cues = new WeakMap(), _Player_initialization = new WeakMap(), _Player_instances = new WeakSet(), _Player_handleGuestList = function _Player_handleGuestList({ revision, guests }) {
+_Player_passes = new WeakMap(), _Player_showState = new WeakMap(), _Player_guests = new WeakMap(), _Player_guestRevision = new WeakMap(), _Player_firstFrame = new WeakMap(), _Player_cues = new WeakMap(), _Player_initialization = new WeakMap(), _Player_instances = new WeakSet(), _Player_handleGuestList = function _Player_handleGuestList({ revision, guests }) {
     // The same revision replaces a list from a gateway.
     if (revision < __classPrivateFieldGet(this, _Player_guestRevision, "f"))
         return;

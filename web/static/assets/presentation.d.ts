@@ -28,6 +28,8 @@ export declare class Presentation {
     setPeer(peer: RTCPeerConnection, peerIndex: number): void;
     /** Presents frames as long after their capture as `leader` does now. Call it regularly, instead of `handleFrame`. */
     follow(leader: Presentation): void;
+    /** Returns the recent time from the capture to the screen, or else the deadline, and that to the arrival. */
+    measureRecentDelays(): [delayMs: number, transitTimeMs?: number];
     /** Returns how long even the fastest recent frame has waited on its way, or undefined if no frames are presented. */
     measureQueueDelay(): number | undefined;
     handleFrame({ peerIndex, kind, messages, delayMs }: FrameMessages): void;

@@ -20,6 +20,8 @@ const MIN_LARGE_FALL_MS = 200;
 /** A follower goes by the median of this many frames, unless that is within DEADLINE_TOLERANCE_MS of the deadline. */
 const RECENT_FRAME_COUNT = 15;
 const DEADLINE_TOLERANCE_MS = 25;
+/** Older frames say less than the deadline about the delay of the sound. */
+const MAX_FRAME_AGE_MS = 2000;
 /** The least transit time rises by this much per frame, so that it follows a longer path within a minute. */
 const BASE_TRANSIT_RISE_MS = 0.1;
 export class Presentation {
@@ -77,13 +79,18 @@ export class Presentation {
     /** Presents frames as long after their capture as `leader` does now. Call it regularly, instead of `handleFrame`. */
     follow(leader) {
         var _a;
-        var _b;
-        const deadlineMs = leader.targetDelayMs;
-        const frames = __classPrivateFieldGet(leader, _Presentation_recentFrames, "f");
-        const delayMs = (_b = findMedian(frames.map((frame) => frame.delayMs))) !== null && _b !== void 0 ? _b : deadlineMs;
-        const isAtDeadline = Math.abs(delayMs - deadlineMs) <= DEADLINE_TOLERANCE_MS;
-        (_a = __classPrivateFieldGet(this, _Presentation_controller, "f")) === null || _a === void 0 ? void 0 : _a.followDelay(isAtDeadline ? deadlineMs : delayMs, findMedian(frames.map((frame) => frame.transitTimeMs)));
-        __classPrivateFieldGet(this, _Presentation_instances, "m", _Presentation_setTargetDelay).call(this, deadlineMs);
+        (_a = __classPrivateFieldGet(this, _Presentation_controller, "f")) === null || _a === void 0 ? void 0 : _a.followDelay(...leader.measureRecentDelays());
+        __classPrivateFieldGet(this, _Presentation_instances, "m", _Presentation_setTargetDelay).call(this, leader.targetDelayMs);
+    }
+    /** Returns the recent time from the capture to the screen, or else the deadline, and that to the arrival. */
+    measureRecentDelays() {
+        var _a;
+        var _b, _c;
+        const isCurrent = this.reportsFrames && performance.now() - ((_b = (_a = this.frame) === null || _a === void 0 ? void 0 : _a.displayTime) !== null && _b !== void 0 ? _b : 0) < MAX_FRAME_AGE_MS;
+        const frames = isCurrent || this.targetDelayMs === 0 ? __classPrivateFieldGet(this, _Presentation_recentFrames, "f") : [];
+        const delayMs = (_c = findMedian(frames.map((frame) => frame.delayMs))) !== null && _c !== void 0 ? _c : this.targetDelayMs;
+        const isAtDeadline = Math.abs(delayMs - this.targetDelayMs) <= DEADLINE_TOLERANCE_MS;
+        return [isAtDeadline ? this.targetDelayMs : delayMs, findMedian(__classPrivateFieldGet(this, _Presentation_recentFrames, "f").map((frame) => frame.transitTimeMs))];
     }
     /** Returns how long even the fastest recent frame has waited on its way, or undefined if no frames are presented. */
     measureQueueDelay() {

@@ -4,11 +4,18 @@ var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (
     if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot read private member from an object whose class did not declare it");
     return kind === "m" ? f : kind === "a" ? f.call(receiver) : f ? f.value : state.get(receiver);
 };
-var _Viewer_instances, _Viewer_meters, _Viewer_failureTimes, _Viewer_recordFailure, _Viewer_postOffer, _Viewer_joinShow, _Viewer_hedgeWithOffer;
+var __classPrivateFieldSet = (this && this.__classPrivateFieldSet) || function (receiver, state, value, kind, f) {
+    if (kind === "m") throw new TypeError("Private method is not writable");
+    if (kind === "a" && !f) throw new TypeError("Private accessor was defined without a setter");
+    if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot write private member to an object whose class did not declare it");
+    return (kind === "a" ? f.call(receiver, value) : f ? f.value = value : state.set(receiver, value)), value;
+};
+var _Viewer_instances, _Viewer_meters, _Viewer_linkEstimates, _Viewer_failureTimes, _Viewer_preparePeer, _Viewer_recordFailure, _Viewer_postOffer, _Viewer_joinShow, _Viewer_hedgeWithOffer;
 import { BitrateMeter } from "./bitrate-meter.js";
 import { Client, POLL_INTERVAL_MS } from "./client.js";
 import { addListener, throwIfAborted } from "./compatibility.js";
 import { StatusError, isFinalError, sleep } from "./connection.js";
+import { FrameReader } from "./frame-reader.js";
 import { PassConnection } from "./pass-connection.js";
 import { StartMode, loadBrowserProfile } from "./pass-offer.js";
 import { PlaybackReporter } from "./playback-reporter.js";
@@ -32,9 +39,18 @@ export class Viewer extends Client {
         super(options, "whep", SILENCE_TIMEOUT_MS, owner);
         _Viewer_instances.add(this);
         this.reporter = new PlaybackReporter(() => this.delayMs);
+        this.frames = new FrameReader(this.stopSignal, (frame) => this.handleFrame(frame));
         _Viewer_meters.set(this, { audio: new BitrateMeter(), video: new BitrateMeter() });
+        /** The latest two of any session, the newer first. */
+        _Viewer_linkEstimates.set(this, []);
         /** When each relay last failed or asked this viewer to move. */
         _Viewer_failureTimes.set(this, new Map());
+    }
+    /** Receives the messages in the show's frames. */
+    handleFrame(_frame) { }
+    /** Returns the buffer with which a new session's sound starts. */
+    getAudioBufferMs() {
+        return 0;
     }
     /** When the frame on screen was captured, on the clock of `getServerTime`. */
     get captureTime() {
@@ -45,12 +61,12 @@ export class Viewer extends Client {
         return this.view.presentation.delayMs;
     }
     createConnection() {
-        return new SignaledConnection(this.getPeerConfiguration());
+        return new SignaledConnection(this.frames.peerConfiguration);
     }
     addTransceivers(peer) {
         for (const kind of ["video", "audio"])
             peer.addTransceiver(kind, { direction: "recvonly" });
-        this.preparePeer(peer);
+        __classPrivateFieldGet(this, _Viewer_instances, "m", _Viewer_preparePeer).call(this, peer);
     }
     async openConnection(signal) {
         const previous = this.connection;
@@ -82,28 +98,29 @@ export class Viewer extends Client {
         this.reporter.attachConnection(connection);
     }
     handlePoll() {
-        this.reporter.updateLimits(() => this.measureLimits());
+        var _a;
+        var _b;
+        for (const kind of ["audio", "video"])
+            __classPrivateFieldGet(this, _Viewer_meters, "f")[kind].addSample(performance.now(), (_b = (_a = this.connection) === null || _a === void 0 ? void 0 : _a.byteCounts[kind]) !== null && _b !== void 0 ? _b : 0);
+        this.reporter.updateLimits(() => this.view.limiter.measureLimits());
         this.reporter.takeSample(this.state === "connected");
     }
-    showPeer(peer, peerIndex = 0) {
+    showPeer(peer) {
         this.view.output.attachPeer(peer);
-        this.view.presentation.setPeer(peer, peerIndex);
-    }
-    getPeerConfiguration() {
-        return {};
-    }
-    preparePeer(peer) {
-        this.view.output.preparePeer(peer);
-    }
-    measureLimits() {
-        return this.view.limiter.measureLimits();
+        this.view.presentation.setPeer(peer, this.frames.getPeerIndex(peer));
     }
     /** Describes the current session for a LinkAllocator. */
     measureUsage() {
-        var _a;
-        const { byteCounts, linkEstimate } = (_a = this.connection) !== null && _a !== void 0 ? _a : {};
-        const [audioBitrate, videoBitrate] = ["audio", "video"].map((kind) => { var _a; return __classPrivateFieldGet(this, _Viewer_meters, "f")[kind].addSample(performance.now(), (_a = byteCounts === null || byteCounts === void 0 ? void 0 : byteCounts[kind]) !== null && _a !== void 0 ? _a : 0); });
-        return { audioBitrate, videoBitrate, linkEstimate, queueDelayMs: this.view.presentation.measureQueueDelay() };
+        var _a, _b;
+        const { audio, video } = __classPrivateFieldGet(this, _Viewer_meters, "f");
+        const latest = (_a = this.connection) === null || _a === void 0 ? void 0 : _a.linkEstimate;
+        if (latest && latest !== __classPrivateFieldGet(this, _Viewer_linkEstimates, "f")[0])
+            __classPrivateFieldSet(this, _Viewer_linkEstimates, [latest, ...__classPrivateFieldGet(this, _Viewer_linkEstimates, "f").slice(0, 1)], "f");
+        // A single estimate can be far too high, above all a session's first.
+        const linkEstimate = __classPrivateFieldGet(this, _Viewer_linkEstimates, "f")[0] && { ...__classPrivateFieldGet(this, _Viewer_linkEstimates, "f")[0], bitrate: Math.min(...__classPrivateFieldGet(this, _Viewer_linkEstimates, "f").map(({ bitrate }) => bitrate)) };
+        const hasVideo = Boolean(((_b = this.connection) === null || _b === void 0 ? void 0 : _b.videoPacketCount) || this.view.presentation.frame);
+        const queueDelayMs = this.view.presentation.measureQueueDelay();
+        return { hasVideo, audioBitrate: audio.bitrate, videoBitrate: video.bitrate, linkEstimate, queueDelayMs };
     }
     /** Replaces the session soon, because a new one reaches a lower delay sooner. */
     scheduleMove() {
@@ -126,11 +143,14 @@ export class Viewer extends Client {
         }
     }
 }
-_Viewer_meters = new WeakMap(), _Viewer_failureTimes = new WeakMap(), _Viewer_instances = new WeakSet(), _Viewer_recordFailure = function _Viewer_recordFailure(relayId) {
+_Viewer_meters = new WeakMap(), _Viewer_linkEstimates = new WeakMap(), _Viewer_failureTimes = new WeakMap(), _Viewer_instances = new WeakSet(), _Viewer_preparePeer = function _Viewer_preparePeer(peer) {
+    this.frames.attachPeer(peer, this.getAudioBufferMs());
+    this.view.output.preparePeer(peer);
+}, _Viewer_recordFailure = function _Viewer_recordFailure(relayId) {
     __classPrivateFieldGet(this, _Viewer_failureTimes, "f").set(relayId, performance.now());
 }, _Viewer_postOffer = async function _Viewer_postOffer(signal) {
     throwIfAborted(signal);
-    const limits = this.measureLimits();
+    const limits = this.view.limiter.measureLimits();
     const parameters = Object.entries(limits).filter(([, value]) => value > 0);
     const connection = await this.negotiate(Object.fromEntries(parameters.map(([name, value]) => [name, String(value)])));
     connection.limits = limits;
@@ -139,6 +159,7 @@ _Viewer_meters = new WeakMap(), _Viewer_failureTimes = new WeakMap(), _Viewer_in
 /** Connects with the pass if there is one, and otherwise with a POST. */
 async function _Viewer_joinShow(start, signal) {
     var _a;
+    await this.frames.initialization;
     const pass = await this.loadPass();
     const browser = pass && (await loadBrowserProfile().catch(() => undefined));
     if (!pass || !browser)
@@ -147,9 +168,9 @@ async function _Viewer_joinShow(start, signal) {
     const { ageMs } = this.reporter;
     const gateway = (_a = pass.gateway) !== null && _a !== void 0 ? _a : this.gateways.preferred;
     const join = { pass, relay, browser, start, ageMs, gateway, endpoint: this.buildShowUrl(gateway, "whep") };
-    const direct = new PassConnection(join, this.getPeerConfiguration());
-    direct.limits = this.measureLimits();
-    this.preparePeer(direct.peer);
+    const direct = new PassConnection(join, this.frames.peerConfiguration);
+    direct.limits = this.view.limiter.measureLimits();
+    __classPrivateFieldGet(this, _Viewer_instances, "m", _Viewer_preparePeer).call(this, direct.peer);
     try {
         return await __classPrivateFieldGet(this, _Viewer_instances, "m", _Viewer_hedgeWithOffer).call(this, direct, signal);
     }
