@@ -65,7 +65,7 @@ func runAndReportRaces(m *testing.M, logPath string) (exitCode int) {
 // getBinaryPath returns the path of "liverelay" or "liverelay-load".
 func getBinaryPath(name string) string { return filepath.Join(binaryDirectory, name) }
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

@@ -32,6 +32,8 @@ type Bridge struct {
 	// shapesNativeTraffic is set if the SDK's protocol comes from viewers, and not only from the nodes' probes.
 	shapesNativeTraffic bool
 	hasOutage           bool
+	// bottleneck, unless it is nil, follows the links of all UDP sockets.
+	bottleneck *bottleneck
 }
 
 // datagramSource identifies a UDP socket. The browser can get the port of a node's closed socket, and must not inherit
@@ -196,8 +198,13 @@ func (b *Bridge) copyConnection(client net.Conn, networkInterface *emulator.Inte
 // bridgeClient is the emulator.Client of a Bridge.
 type bridgeClient struct{ bridge *Bridge }
 
-func (c bridgeClient) HandleDatagram(_ time.Time, path udpio.Path, data []byte) {
-	_, _ = c.bridge.listeners[path.Remote].WriteToUDPAddrPort(data, c.bridge.sourcesByLink[path.Link]) // A failure is a lost packet.
+func (c bridgeClient) HandleDatagram(now time.Time, path udpio.Path, data []byte) {
+	datagram := queuedDatagram{socket: c.bridge.listeners[path.Remote], destination: c.bridge.sourcesByLink[path.Link], data: data}
+	if c.bridge.bottleneck != nil {
+		c.bridge.bottleneck.enqueueDatagram(now, datagram)
+	} else {
+		datagram.send()
+	}
 }
 
 func (bridgeClient) Poll(time.Time, udpio.Output) time.Time                                 { return time.Time{} }

@@ -95,14 +95,22 @@ func (t *Testbed) PublishDemo(ctx context.Context) error { return t.PublishClip(
 
 // PublishClip is PublishDemo for any clip.
 func (t *Testbed) PublishClip(ctx context.Context, clip source.Source) error {
-	token, tokenErr := t.Cluster.Signer.SignToken(auth.Claims{Show: Show, Role: auth.RolePublisher})
-	httpClient, clientErr := t.newHTTPClient()
-	if err := errors.Join(tokenErr, clientErr); err != nil {
+	token, err := t.Cluster.Signer.SignToken(auth.Claims{Show: Show, Role: auth.RolePublisher})
+	if err != nil {
+		return err
+	}
+	return t.PublishLayers(ctx, Show, token, []source.Source{clip})
+}
+
+// PublishLayers is PublishDemo for any show and any renditions.
+func (t *Testbed) PublishLayers(ctx context.Context, show, token string, layers []source.Source) error {
+	httpClient, err := t.newHTTPClient()
+	if err != nil {
 		return err
 	}
 	return publisher.Publish(ctx, publisher.Options{
-		URL: signaling.BuildEndpointURL(t.Cluster.GetGatewayURL(), Show, signaling.WHIP), Token: token,
-		Sources: []source.Source{clip}, HTTPClient: httpClient,
+		URL: signaling.BuildEndpointURL(t.Cluster.GetGatewayURL(), show, signaling.WHIP), Token: token,
+		Sources: layers, HTTPClient: httpClient,
 	})
 }
 
