@@ -41,6 +41,8 @@ type Options struct {
 	SignToken  func() (string, error)
 	HTTPClient *http.Client
 	FindOrigin func(mediaAddress netip.AddrPort) Origin
+	// SilenceTimeout, if not 0, replaces the publisher's default.
+	SilenceTimeout time.Duration
 	// The scored time is from the SharedClock's StartTime to EndTime. LiveTime is the first frame of a show without
 	// starts_at_s.
 	record.SharedClock
@@ -96,6 +98,7 @@ func Start(ctx context.Context, options Options) (*Host, error) {
 	}
 	h.clock = mediaClock{origin: liveTime, drift: encoder.ClockDriftPPM / 1e6}
 	h.publisher = publisher.Options{HTTPClient: options.HTTPClient, PacketBytes: encoder.PacketBytes, SSRC: random.Uint32()}
+	h.publisher.SilenceTimeout = options.SilenceTimeout
 	layers := h.drawLayers(liveTime)
 	if options.Worker == nil {
 		liveDuration := min(options.EndTime.Sub(options.StartTime), options.EndTime.Sub(liveTime))

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/audience"
 	"github.com/liverelay/liverelay/internal/loadtest/record"
@@ -13,7 +14,12 @@ import (
 	"github.com/liverelay/liverelay/internal/node/config"
 )
 
-const showPlaceholder = "{show}"
+const (
+	showPlaceholder = "{show}"
+	// externalSilenceTimeout is that of ICE consent (RFC 7675). Another server may drop a show's viewers when its publisher
+	// reconnects, so liverelay's timeout of 1 s would turn a short overload into an outage.
+	externalSilenceTimeout = 30 * time.Second
+)
 
 // ExternalServer is a WHIP and WHEP server that already runs on this machine.
 type ExternalServer struct {

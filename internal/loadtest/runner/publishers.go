@@ -99,6 +99,9 @@ func (e *execution) startHosts() error {
 			options.HTTPClient = e.newHostHTTPClient(plan.region, options.Worker.DialWithinLimit)
 			options.SignToken = func() (string, error) { return e.signPublisherToken(index + 1) }
 			options.FindOrigin = func(address netip.AddrPort) host.Origin { return e.findOrigin(plan.region, address) }
+			if e.External != nil {
+				options.SilenceTimeout = externalSilenceTimeout
+			}
 			ownCount++
 		}
 		if err := e.startHost(index, options); err != nil {
