@@ -121,3 +121,22 @@ func TestGuestsFeedTakesNoFrameBeforeItsRoute(t *testing.T) {
 		}
 	})
 }
+
+// A relay that was paused gets only the latest route, and then the frames in its socket.
+func TestGuestsFeedRefusesTheFramesOfASkippedRoute(t *testing.T) {
+	runFleet(t, 3, []int{2}, func(t *testing.T, f *fleet) {
+		f.regions[0][0].startGuest("ann", testShow, 1)
+		relay := f.regions[0][1]
+		feed := relay.Acquire("ann")
+		time.Sleep(2 * time.Second)
+		latest := relay.routes.Find("ann")
+		skipped := latest.Generation + 1_000_000
+		latest.Generation, latest.LinkGeneration = skipped+1_000_000, skipped+1_000_000
+		now := relay.lock()
+		feed.state.source.ApplyRoute(now, latest)
+		relay.mutex.Unlock()
+		if feed.Stream.Append(&media.Frame{Track: media.FirstVideoTrack, Keyframe: true, Generation: skipped, Position: media.Position(skipped)}) {
+			t.Errorf("the stream has accepted generation %d, expected none before %d", skipped, latest.LinkGeneration)
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
+	"github.com/liverelay/liverelay/internal/media"
 )
 
 // parentLink lets the viewers of a parent read a Stream only while all its frames are those of that parent's guest.
@@ -14,6 +15,8 @@ type parentLink struct {
 	// parent is empty unless the route is that of a live guest. hash is its auth.HashClaim.
 	parent string
 	hash   [16]byte
+	// generation is the route's LinkGeneration. It changes alone if this relay has missed another publisher's route.
+	generation media.Generation
 }
 
 // updateLink follows each change of the route, before any frame of its generation is appended.
@@ -22,12 +25,12 @@ func (s *Source) updateLink(now time.Time) {
 	if parent != "" && (!s.route.IsLive(now) || s.isEndedByOperator) {
 		parent = ""
 	}
-	if parent == s.link.parent {
+	if parent == s.link.parent && (parent == "" || s.route.LinkGeneration == s.link.generation) {
 		return
 	}
 	s.link.mutex.Lock()
 	defer s.link.mutex.Unlock()
-	s.link.parent, s.link.hash = parent, auth.HashClaim(parent)
+	s.link.parent, s.link.hash, s.link.generation = parent, auth.HashClaim(parent), s.route.LinkGeneration
 	if parent != "" { // The frames of any other generation may be those of another audience.
 		s.Stream.EndGeneration(s.route.Generation - 1)
 		if s.Stream.GetGeneration() > s.route.Generation {
