@@ -108,9 +108,16 @@ func (c *Catalog) listDeletedPages(ctx context.Context, show string, generation 
 	return keys, err
 }
 
-// ListShows returns the shows that have an index.
+// ListShows returns the shows that have an index, or a recorded guest.
 func (c *Catalog) ListShows(ctx context.Context) ([]string, error) {
-	return c.storage.ListDirectories(ctx, indexRoot)
+	shows, err := c.storage.ListDirectories(ctx, indexRoot)
+	if err != nil {
+		return nil, err
+	}
+	parents, err := c.storage.ListDirectories(ctx, guestRoot)
+	shows = append(shows, parents...)
+	slices.Sort(shows)
+	return slices.Compact(shows), err
 }
 
 // SweepShow deletes the ready recordings that have ended over retention ago, unless that is 0. It also removes the
