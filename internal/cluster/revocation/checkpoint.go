@@ -15,7 +15,7 @@ func (l *List) CreateCheckpoint(show string, identity auth.Identity) Checkpoint 
 	return Checkpoint{max(l.RegionTime().UnixMilli(), endTime, subjectTime), identity.TokenIDHash}
 }
 
-// FindRevocationSince returns what has been revoked since checkpoint: its token, the subject of identity, or show.
+// FindRevocationSince returns what has been revoked since checkpoint: its token, the subject of identity, show or its parent.
 // It changes nothing, so checkpoint need not be authentic.
 func (l *List) FindRevocationSince(checkpoint Checkpoint, show string, identity auth.Identity) (kind Kind, found bool) {
 	_, hasTokenEntry := l.FindEntry(entryKey{KindToken, checkpoint.TokenIDHash})
@@ -33,6 +33,10 @@ func (l *List) FindRevocationSince(checkpoint Checkpoint, show string, identity 
 
 func (l *List) findRequestTimes(show string, identity auth.Identity) (endTime, subjectTime int64) {
 	end, _ := l.findCurrentEntry(entryKey{KindShow, auth.HashClaim(show)})
+	if identity.Link.IsSet() {
+		parentEnd, _ := l.findCurrentEntry(entryKey{KindShow, identity.Link.Parent})
+		end.RequestTime = max(end.RequestTime, parentEnd.RequestTime)
+	}
 	subject, _ := l.FindEntry(entryKey{KindSubject, identity.SubjectHash})
 	return end.RequestTime, subject.RequestTime
 }

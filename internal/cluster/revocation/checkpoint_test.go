@@ -27,3 +27,17 @@ func TestCheckpointSeparatesEarlierAndLaterRevocations(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckpointOfAGuestIncludesItsParent(t *testing.T) {
+	list, parentHash := openList(t, replicated.Options{}), auth.HashClaim("parent")
+	identity := auth.Identity{Link: auth.Link{Parent: parentHash, Participant: auth.HashClaim("guest")}}
+	list.PublishEntry(NewEntry(KindShow, parentHash, time.Now().Add(time.Minute), DefaultLifetime))
+	checkpoint := list.CreateCheckpoint("guest", identity)
+	if _, found := list.FindRevocationSince(checkpoint, "guest", identity); found {
+		t.Error("an earlier end of the parent counts as later")
+	}
+	list.PublishEntry(NewEntry(KindShow, parentHash, time.Now().Add(time.Hour), DefaultLifetime))
+	if kind, _ := list.FindRevocationSince(checkpoint, "guest", identity); kind != KindShow {
+		t.Errorf("kind = %q, expected %s", kind, KindShow)
+	}
+}
