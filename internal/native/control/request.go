@@ -37,6 +37,9 @@ type Request struct {
 	Hedge Hedge
 	// LateRelay, in a HedgeOfRequest, has the unanswered attempt. It is 0 if the viewer knows only its address.
 	LateRelay ids.RelayID
+	// IsConversation, in a join, announces a publisher's token. It is unverified, and only gives the join of a guest the
+	// priority that a join of any other show has.
+	IsConversation bool
 	// Pass is a join's sealed pass, or nil. Encode signs the request with PassSecret, which Parse leaves nil.
 	Pass       []byte
 	PassSecret *Key

@@ -18,6 +18,8 @@ var (
 		{Kind: KindJoin, Transaction: TransactionID{9}, Show: "demo", ReplyKey: testKey, Challenge: Challenge{4}, RedirectCount: 1, DTLS: []byte{22, 1, 2}},
 		{Kind: KindJoin, Show: "demo", Hedge: HedgeOfKeyframe, MaxBitrate: 1, DTLS: []byte{22}},
 		{Kind: KindJoin, Show: "demo", Hedge: HedgeOfRequest, LateRelay: 7, DTLS: []byte{22}},
+		{Kind: KindJoin, Show: "demo", IsConversation: true, DTLS: []byte{22}},
+		{Kind: KindJoin, Show: "demo", IsConversation: true, Hedge: HedgeOfRequest, LateRelay: 7, DTLS: []byte{22}},
 		{Kind: KindResume, SealedTickets: []byte{6, 7}, Epoch: 3, Target: 8, PreviousRelays: []ids.RelayID{4}, RTT: 55 * time.Millisecond, Continuation: []byte{1}, DTLS: []byte{22}},
 		{Kind: KindResume, SealedTickets: []byte{6}, Continuation: []byte{1}, Condition: ResumeCondition{4, time.Second, time.Hour}},
 		{Kind: KindRestart, Connection: 10, Counter: 2, Continuation: []byte{1, 2}},

@@ -7,7 +7,9 @@ import (
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/cluster/origin"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/shows/registry/registrytest"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 const testParent = "parent"
@@ -72,4 +74,39 @@ func TestGuestJoinsLeaveTheLastSlotsToOthers(t *testing.T) {
 	_, response := h.sendParentsHello()
 	h.requireStatus(response, control.StatusRetryAfter)
 	h.joinViewer()
+}
+
+func TestConversationJoinPrecedesTheViewersJoinsOfAGuest(t *testing.T) {
+	const viewerCount = 30
+	h := newHarness(t, 2*viewerCount)
+	h.replacePublisher(testParent)
+	var joins []udpio.Datagram
+	for index := range viewerCount + 1 {
+		v := h.newViewer()
+		var request control.Request
+		if err := request.Parse(v.buildJoin()); err != nil {
+			t.Fatal(err)
+		}
+		request.IsConversation = index == viewerCount
+		joins = append(joins, udpio.Datagram{Path: v.path, Data: request.Encode(request.ReplyKey, requestSize)})
+	}
+	h.shard.RunStep(h.Now(), joins)
+	for range viewerCount {
+		if len(h.output.sent[joins[viewerCount].Path]) == 0 {
+			h.shard.RunStep(h.Now(), nil)
+		}
+	}
+	conversationCount, lastViewerCount := len(h.output.sent[joins[viewerCount].Path]), len(h.output.sent[joins[viewerCount-1].Path])
+	if conversationCount == 0 || lastViewerCount > 0 {
+		t.Errorf("answers = %d for the conversation and %d for the viewer before it, expected only the former", conversationCount, lastViewerCount)
+	}
+}
+
+func TestGuestsResumeRetriesAtARelayWithoutItsRoute(t *testing.T) {
+	h := newHarness(t, 10)
+	identity := auth.Identity{}.LinkToGuest(testParent)
+	request := admission.Request{Role: admission.RoleViewer, Need: admission.NeedResume, Show: "unknown", Identity: &identity}
+	if status := h.server.group.Admission.Admit(request); status != control.StatusRetryAfter {
+		t.Errorf("status = %v, expected %v", status, control.StatusRetryAfter)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/liverelay/liverelay/internal/access/pass"
 	"github.com/liverelay/liverelay/internal/crypto/dtls13"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/relay/admission"
 )
 
 const (
@@ -61,10 +62,11 @@ type attempt struct {
 	answer          control.Response
 	unansweredCount int
 
-	hello  control.HelloAssembler // Only for handshakeJoin.
-	pass   *pass.Pass             // Only for a handshakeJoin whose pass may stand for its token's signature.
-	early  *earlyMedia            // Only for a handshakeJoin with an accepted pass.
-	resume *resumeAttempt         // Only for handshakeResume.
+	priority admission.Priority     // Only for handshakeJoin.
+	hello    control.HelloAssembler // Only for handshakeJoin.
+	pass     *pass.Pass             // Only for a handshakeJoin whose pass may stand for its token's signature.
+	early    *earlyMedia            // Only for a handshakeJoin with an accepted pass.
+	resume   *resumeAttempt         // Only for handshakeResume.
 }
 
 // newHandshake returns the queued handshake of a request that key has authenticated.

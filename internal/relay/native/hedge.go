@@ -29,7 +29,7 @@ func (h *Handler) declinesHedge(now time.Time, request inboundRequest) bool {
 // queueOrHoldJoin holds a join whose early media could duplicate that of lateRelay, and queues any other.
 func (c *connection) queueOrHoldJoin(now time.Time, lateRelay ids.RelayID) {
 	if lateRelay == 0 || c.handshake.early == nil {
-		c.handler.handshakes.Push(now, c.handler.findJoinPriority(c.session.Show), c)
+		c.handler.handshakes.Push(now, c.handshake.priority, c)
 		return
 	}
 	c.handshake.state, c.handshake.early.lateRelay = handshakeHeld, lateRelay
@@ -50,6 +50,6 @@ func (c *connection) pollHedge(now time.Time) time.Time {
 	case livenessLagging, livenessSilent:
 	}
 	c.handshake.state = handshakeQueued
-	c.handler.handshakes.Push(now, c.handler.findJoinPriority(c.session.Show), c)
+	c.handler.handshakes.Push(now, c.handshake.priority, c)
 	return time.Time{}
 }

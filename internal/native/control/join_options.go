@@ -18,22 +18,29 @@ const (
 	HedgeOfKeyframe
 )
 
+// conversationFlag shares the first byte of the options with the Hedge.
+const conversationFlag = 0x80
+
 // appendOptions appends a join's options vector.
 func (r *Request) appendOptions(body []byte) []byte {
+	first := byte(r.Hedge)
+	if r.IsConversation {
+		first |= conversationFlag
+	}
 	switch {
-	case r.Hedge == HedgeNone:
+	case first == 0:
 		return appendVector(body, nil)
-	case r.LateRelay == 0:
-		return appendVector(body, []byte{byte(r.Hedge)})
+	case r.Hedge == HedgeNone || r.LateRelay == 0:
+		return appendVector(body, []byte{first})
 	default:
-		return appendVector(body, binary.BigEndian.AppendUint64([]byte{byte(r.Hedge)}, uint64(r.LateRelay)))
+		return appendVector(body, binary.BigEndian.AppendUint64([]byte{first}, uint64(r.LateRelay)))
 	}
 }
 
 func (r *Request) parseOptions(options []byte) {
 	const relayIDSize = 8
 	if len(options) > 0 {
-		r.Hedge = Hedge(options[0])
+		r.Hedge, r.IsConversation = Hedge(options[0]&^conversationFlag), options[0]&conversationFlag != 0
 	}
 	if len(options) > relayIDSize && r.Hedge != HedgeNone {
 		r.LateRelay = ids.RelayID(binary.BigEndian.Uint64(options[1:]))
