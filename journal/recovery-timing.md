@@ -72,3 +72,22 @@ The three earlier runs without any wait had a median of 7.5%, so the wait probab
 ## A declined credit under the new rate controller
 At commit 432503c, with 30 to 40 seeds, 60% of the viewers on the 200 ms link notice a pause and 20% a crash. Without credits, none notices a pause and 57% a crash.
 A smaller credit for a speculative resume, or a way to cancel it before its answer, might get both. The [conditional resume](conditional-resume.md) later did, and has replaced the speculation of this entry.
+
+## The longest pause between bundles
+A viewer leaves a relay 280 ms after its last packet. That time must cover a [bundle's](bundles.md) pause and a stop of the relay of 200 ms, so the pause is bounded by the time in which a crash is answered.
+The first bundles paused for up to 160 ms and counted the silence from 70 ms before the announced end. That answered a crash up to 90 ms later, and four fault tests passed only with their fault moved. They have their first timing again.
+
+| Longest pause | Sends a second | Resumes for a stop of 200 ms (limit 10%) | Fault tests of `viewer` |
+|---|---|---|---|
+| 160 ms, with the later count | 12.1 | Within the limit | 4 fail |
+| 160 ms | 12.1 | 35% | Not run |
+| 128 ms | Not run | Not run | `TestShortSilenceOfARelayCausesNoResume` fails |
+| **112 ms** | 14.2 | 5.8% | Pass |
+| 96 ms | 15.5 | 0.1% | Pass |
+
+The sends are from `sweep watch --show audio`, and the resumes from `TestNoticedFaults -trials 40`. With 112 and 96 ms, 0.8% noticed a crash.
+
+Not built: an empty packet within the pause costs the send that the pause saves. Heartbeats between relays would let a resume's target know how long the silent relay has been silent, and allow any pause, at the cost of a new detector.
+
+With 112 ms, `TestLongerRouteThatDropsPacketsCostsAtMostOneRoundTrip` failed on 7 of 60 further seeds (160 ms: 1; before bundles: 0). A lost bundle stops both tracks, and the stopped player skipped to the next keyframe
+after the old route's round trip. It now waits until that keyframe would have been due, for up to 600 ms: 0 of 60.

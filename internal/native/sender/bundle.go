@@ -18,9 +18,8 @@ const (
 	// A pause is shortPause, and longer by twice what the viewer's buffer exceeds fullBufferDelay, which hides a crash.
 	shortPause      = 64 * time.Millisecond
 	fullBufferDelay = 780 * time.Millisecond
-	maxPause        = 160 * time.Millisecond
-	// A pause delays the detection of a crash, for which a path beyond maxHeldRepairRTT has less time.
-	maxLongPathPause = 112 * time.Millisecond
+	// With a longer pause, a viewer would answer a crash later, or leave a relay that stops for 200 ms.
+	maxPause = 112 * time.Millisecond
 	// Beyond maxLongPauseRTT, a recovery needs the whole of a usual buffer.
 	maxLongPauseRTT = 150 * time.Millisecond
 	// A pause's frames take at most pauseBurstShare of a burst, which leaves room for repairs and for larger frames.
@@ -204,11 +203,8 @@ func (s *Sender) choosePause(now time.Duration) time.Duration {
 func (s *Sender) computeAffordablePause() time.Duration {
 	rtt, bufferDelay := s.path.RTT(), s.bundles.bufferDelay
 	pause := shortPause + 2*max(bufferDelay-fullBufferDelay, 0)
-	switch {
-	case rtt > maxLongPauseRTT, s.followsDeadline(): // A viewer trails its deadline by the lateness of its frames.
+	if rtt > maxLongPauseRTT || s.followsDeadline() { // A viewer trails its deadline by the lateness of its frames.
 		pause = shortPause
-	case rtt > maxHeldRepairRTT:
-		pause = min(pause, maxLongPathPause)
 	}
 	return min(pause, maxPause, bufferDelay-bufferReserve-2*(rtt+repairOverhead))
 }

@@ -35,7 +35,7 @@ const (
 // planMove spends the viewer's buffer at the start of a silence. A long buffer gives the relay time to return.
 func (r *recovery) planMove(now time.Time) {
 	e := r.engine
-	rtt, silence := e.network.rtt(), now.Sub(transport.PickLater(e.current.inputTime, e.playout.GetPauseEndTime()))
+	rtt, silence := e.network.rtt(), now.Sub(e.current.inputTime)
 	bufferLevel := e.playout.BufferLevel(now)
 	spareTime := bufferLevel - rtt - resumeMargin
 	maxWait := spareTime - repairRoundTrips*rtt

@@ -44,20 +44,14 @@ func TestLongPathResumesWithoutWaitingForProbes(t *testing.T) {
 	s.requireFirstPacketBy(control.KindResume, detectionTime.Add(longRTT+slack))
 }
 
-// runUntilSilenceCounts runs to the first instant at which the relay's announced pause no longer excuses a silence. The
-// limits of a recovery count from there.
-func (s *simulation) runUntilSilenceCounts() {
-	s.runFor(max(s.engine.playout.GetPauseEndTime().Sub(s.Now()), 0))
-}
-
 func TestCrashAtAnyPointOfAPauseIsSeamless(t *testing.T) {
-	const longestPause, maxExcusedSilence = 160 * time.Millisecond, 90 * time.Millisecond
+	const longestPause = 112 * time.Millisecond
 	for _, rtt := range []time.Duration{25 * time.Millisecond, 55 * time.Millisecond, 110 * time.Millisecond} {
-		for offset := time.Duration(0); offset < longestPause; offset += 20 * time.Millisecond {
+		for offset := time.Duration(0); offset < longestPause; offset += 16 * time.Millisecond {
 			s := startPlayingAtRTT(t, rtt)
 			s.runFor(offset)
 			s.relays[0].isUnreachable = true
-			deadline := s.Now().Add(maxExcusedSilence + maxQueriedPause + rtt + slack)
+			deadline := s.Now().Add(maxQueriedPause + rtt + slack)
 			s.runFor(3 * time.Second)
 			s.requireFirstPacketBy(control.KindResume, deadline)
 			s.requireSeamless()
@@ -68,7 +62,6 @@ func TestCrashAtAnyPointOfAPauseIsSeamless(t *testing.T) {
 func TestCrashIsAnsweredInOneRoundTripAfterAPause(t *testing.T) {
 	for _, rtt := range []time.Duration{25 * time.Millisecond, 55 * time.Millisecond, 110 * time.Millisecond} {
 		s := startPlayingAtRTT(t, rtt)
-		s.runUntilSilenceCounts()
 		s.relays[0].isUnreachable = true
 		deadline := s.Now().Add(maxQueriedPause + rtt/2 + slack)
 		s.runFor(3 * time.Second)

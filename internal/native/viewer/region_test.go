@@ -91,7 +91,6 @@ func (s *simulation) countOtherRegionRequests(kind control.Kind) *int {
 func startPlayingWithRegions(t testing.TB) *simulation {
 	s := newRegionSimulation(t, cleanLink, 1)
 	s.runFor(5 * time.Second)
-	s.runUntilSilenceCounts()
 	s.events, s.frames = nil, s.frames[len(s.frames)-1:]
 	return s
 }
@@ -229,7 +228,6 @@ func TestFailoverRefreshesAnExpiredTokenAtOnce(t *testing.T) {
 		s := newRegionSimulation(t, cleanLink, 1)
 		s.config.CanRefreshToken = true
 		s.runFor(5 * time.Second)
-		s.runUntilSilenceCounts()
 		s.tokenStatuses[s.config.Token] = control.StatusTokenExpired
 		s.setRegionDead(0, true)
 		joinDuration := 2*(cleanRTT+nearRTT) + slack
