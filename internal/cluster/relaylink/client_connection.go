@@ -106,7 +106,7 @@ func (c *clientConnection) handlePacket(now, receiveTime time.Time, datagram []b
 	if err != nil {
 		return
 	}
-	if isOutOfOrder := c.received.addPacket(receiveTime, index); isOutOfOrder {
+	if isOutOfOrder := c.received.addPacket(receiveTime, index); isOutOfOrder && c.client.options.Delay.GetDelay(now) == 0 {
 		c.deadline = now
 	}
 	for received := range parseRecords(payload) {

@@ -49,7 +49,7 @@ type ServerOptions struct {
 	// OpenSource checks the node token of a child at path. An error refuses the subscription.
 	OpenSource func(path udpio.Path, show, token string) (Source, error)
 	Metrics    *Metrics
-	// Delay, if set, extends the timeout of a connection.
+	// Delay, if set, extends the timeout of a connection, and the time between sends.
 	Delay *netdelay.Meter
 	// Seed varies the times of the sends.
 	Seed uint64
@@ -61,7 +61,10 @@ type Server struct {
 	connections map[connectionID]*serverConnection
 	// nextSendTime is shared by all connections, so that they need one wake-up and one system call.
 	nextSendTime time.Time
-	random       *rand.Rand
+	// isNetworkLate makes the sends as rare as keepalives. The limit of such a network is often one of packets, and a congested
+	// link would otherwise send more of them, because it sends audio, notices and the pacer's small budgets at once.
+	isNetworkLate bool
+	random        *rand.Rand
 }
 
 // NewServer returns a Server without connections.
@@ -124,7 +127,11 @@ func (s *Server) acceptConnection(now time.Time, id connectionID, hello *udpio.D
 func (s *Server) Poll(now time.Time) (deadline time.Time) {
 	if !now.Before(s.nextSendTime) {
 		// With a fixed interval, the parent that sends first would have a full bottleneck's free space, and no loss.
-		s.nextSendTime = now.Add(sendInterval/2 + time.Duration(s.random.Int64N(int64(sendInterval))))
+		minInterval := sendInterval / 2
+		if s.isNetworkLate = s.options.Delay.GetDelay(now) > 0; s.isNetworkLate {
+			minInterval = keepaliveInterval - sendInterval
+		}
+		s.nextSendTime = now.Add(minInterval + time.Duration(s.random.Int64N(int64(sendInterval))))
 	}
 	for _, connection := range s.connections {
 		if !now.Before(connection.deadline) {

@@ -119,14 +119,18 @@ func (c *serverConnection) poll(now time.Time) {
 		c.nextReviewTime = now.Add(keepaliveInterval - maxSendInterval)
 		c.reviewSubscriptions(now)
 	}
-	c.packets.pacer.advance(now, c.packets.congestion.chooseRate(c.demandRate, c.protectedRate))
+	burstDuration := maxBurstDuration
+	if c.server.isNetworkLate {
+		burstDuration += keepaliveInterval
+	}
+	c.packets.pacer.advance(now, c.packets.congestion.chooseRate(c.demandRate, c.protectedRate), burstDuration)
 	isUrgent := silence < silenceTimeout && (c.defersFrames() || c.writeFrames(now))
 	// The child lengthens its timeout at the first packet after its last subscription.
 	hasBecomeIdle := hadSubscriptions && c.openCount == 0
 	keepaliveTimeout := chooseKeepaliveInterval(c.openCount) - maxSendInterval
 	c.packets.finishPoll(hasBecomeIdle || now.Sub(c.packets.sendTime) >= keepaliveTimeout)
 	switch {
-	case isUrgent:
+	case isUrgent && !c.server.isNetworkLate:
 		c.deadline = now.Add(shortInterval)
 	case c.openCount > 0:
 		c.deadline = c.server.nextSendTime
@@ -188,7 +192,7 @@ func (c *serverConnection) setSuspendedCount(count int) {
 // defersFrames makes an overloaded link skip polls at random. A relay's shards wake together and in a fixed order, so
 // the first link would otherwise take all the free space of a full bottleneck, and the last lose nearly every packet.
 func (c *serverConnection) defersFrames() bool {
-	return c.packets.congestion.minPriority > 0 && c.server.random.IntN(meanPollsPerSend) != 0
+	return c.packets.congestion.minPriority > 0 && !c.server.isNetworkLate && c.server.random.IntN(meanPollsPerSend) != 0
 }
 
 // writeFrames sends the audio of all shows, and then the video of one show after another, as far as the pacer allows.
