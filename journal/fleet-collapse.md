@@ -1,7 +1,7 @@
 # The collapse of `big-night` on 128 machines
 
 One run of 322572a7 at `fleet`, with 600 relays, 129 origins and 20,000 shows ([its table](where-the-time-goes.md)). It played for 20 s, collapsed in all ten regions, and did not recover.
-**The fixes below were tested in virtual time, and in the small end-to-end clusters that never trigger them. The run has not been repeated.**
+**The run has not been repeated.** [Real processes behind a packet limit](#one-delay-for-all-timeouts) now reproduce the collapse. With the fixes they add almost no load, but still recover slowly with little headroom.
 
 ## Timeline
 The sources are each machine's progress lines, the first time of each log message at each node, and the final counters of the 570 relays and origins that still answered. There is no time series of any counter, and no profile.
@@ -21,6 +21,8 @@ So the machines saturated first, and the verdicts followed. **No protocol had to
 or whether these machines can carry 50,000 viewers at all.
 
 ## The loops
+This section has the first fixes. One delay meter has since replaced their two detectors.
+
 All have one cause. A fixed timeout that was chosen for a dead peer also fires for a late one, and the reaction is more traffic.
 
 | Loop | Evidence in the run | State |
@@ -55,15 +57,62 @@ Before, 10 relays evicted 5 times each, and a relay got 67 pings a second. Now n
 ### Routes
 We simulated 30 relays in four regions, where each node's queue is 1 s for one second of three. Against a timely network, the old links sent 2.1 times the bytes. With 78 relays they sent 3.9 times, and the tables did not converge.
 The fix for busy hubs, in an earlier revision, gave 1.6 times with 30 relays. A backoff gave 0.7: a follower doubles a margin on its timeouts, from 0.2 to 1.6 s, whenever a candidate that it had given up answers,
-and halves it every 30 s. An attempt that has timed out must continue for that, or no late answer is ever seen. **The backoff is not in the product:** there was no time to test it together with the other fix.
+and halves it every 30 s. An attempt that has timed out must continue for that, or no late answer is ever seen. We dropped that backoff for the delay meter, which gives 0.88.
+
+## One delay for all timeouts
+`E2E_PACKET_LIMIT=1 go test ./e2e -run TestFleetRecoversFromAPacketLimit` runs 51 nodes in three regions, 50 shows and 100 viewers on four cores. All packets pass one queue of 0.5 s, which `tc tbf` drains at 0.7 times the
+steady demand for 10 s, and then at 1.3 times. The exploring runs also sampled counters outside the queue, which made those factors about 0.75 and 1.38.
+
+**With the fixes above, the fleet stayed collapsed to the end in every run.** The load was not media: two thirds of the packets were TCP between nodes. These are calls or dials a second, of all nodes:
+
+| Loop | Steady | At its peak, before | After |
+|---|---|---|---|
+| Isolation: indirect probes and their calls | 0 | 1,370 | 220, in the first 5 s |
+| A node whose stores are 1.5 s late polls 16 random members a second for revocations, each on a new connection | 0 dials | 236 | 46 |
+| Route links | 0 dials | 169 | Under 3 on average |
+| Registry streams | 0 dials | 110 | 48 |
+| Transit requests | 0 | 66 | Under 3 on average |
+
+A handshake that timed out was repeated at once, so none finished, and they took the cores too.
+
+| Option | Result |
+|---|---|
+| A backoff in each component | It needs a failure first, and a new connection is the cost. A longer timeout for a dead peer also delays its return. |
+| Gaps on media links, or memberlist's pings, as evidence | A standing queue has no gaps, and memberlist drops an answer after 500 ms. |
+| The median round trip of gossip echoes, as one delay per node (chosen) | It is 0 in a timely network. It costs 16 packets a second per node, 3% of this fleet's. [The manual](../docs/overload.md#a-late-network) lists what follows it. |
+
+Each row adds to the one before, and is one run. In the first four, the audience grew by a third during the run.
+
+| Change | Packets sent into the overload, over the steady ones | Relays that evicted | Under 5% impaired, s after the relief |
+|---|---|---|---|
+| Before | 1.05, on saturated cores | Some | Never in 30 |
+| The meter, and all timeouts follow it | 1.33 | 3 | Never; 8% after 24 |
+| Two fixed sources of revocations, three failed surveys, and a deferred removal of members | 1.2 | 5 | 16 |
+| Further echoes while a round's answers are missing | 1.2 | 0 | Never: no publisher had left, so the demand stayed |
+| The same with a constant audience | 1.2 | 0 | 20 |
+| A link sends only every 40 to 50 ms while the delay is above 0 | 0.98 | 0 | 12 |
+
+We had expected congestion control to relieve the queue. It limits bytes, and a congested link sent twice the packets: audio, notices and each small budget of the pacer left at once.
+
+**The test passed only 1 of its 4 runs.** The old code failed it with 1.37 times the packets, evictions, and all viewers impaired at the end. The new code sent 1.00 to 1.05 times, evicted nobody, and had a clean audit.
+But it recovered after 12 s once, and otherwise needed 26 s or more, where the test allows 20.
+
+### Stolen time and a zone's loss
+big-night's failures [at 14 and 21% steal time](results.md#big-night-and-stolen-time) look like the same loops. The fleet above lost a zone during a surge, while `experiments/stolen-time` took half of each core for 10 s, and then a quarter.
+
+| Two runs each | Before | With the meter |
+|---|---|---|
+| Seconds with over 5% of the viewers impaired | 18, 16 | 4, 10 |
+| Recovery p95 after the zone's loss, s | 12.5, 7.8 | 2.7, 5.3 |
+
+Two more causes of searches showed there. A link reports a packet's frames before its keepalive, so the frame that ended a gap made its own parent a suspect. The simulation reports them in the other order.
+A relay's timers also fired before it had read the datagrams of its own pause. Fixing both cut the subscriptions opened a second from 55 and 39 to 32 and 19, at a share of 30%. Recovery p95 was 3.2 and 3.4 s against 2.6 and 2.3.
 
 ## What is left, by expected gain
-1. **Repeat the run, with counters sampled every second,** and once without faults. Nothing here shows that the fleet now recovers. Before that, real processes behind a shared packet limit would test the loops together.
-2. **Delays above 1 s.** Route links need the backoff above. A media link closes after 1 s of silence, with all its subscriptions, and each feed reopens one at once, outside the budget. Hellos and subscribe records repeat every 50 ms without backoff, a packet each.
-   Pings above 500 ms give no evidence of lateness at all. These timeouts should follow a measured round trip.
-3. **Hosts** leave an origin after 1 s, however often that has not helped. The timeout should double with each such session. Each reconnection also probes all its gateway URLs over TLS, which were 125 in this run. That is unbounded in the Go publisher, and we did not check `web/`. We do not know how the 95,000 reconnections divide between this, evictions and the faults. [Both are changed since](phone-publisher.md#timeouts-and-probes), without a run at this size.
-4. **Viewers** made 445,000 moves, and relays sent 4.2 million redirects. A move from a cut-off relay makes the next relay pull the show, also when its origin is the late one. The SDK's silence timeout of at most 0.5 s is fixed too.
-5. **Transit requests** go to all peers of all third regions, which is 24 calls with ten regions of three peers, for one unit of the search budget. Each detour is a further copy from an origin that may be the overloaded machine.
-6. **The steady packet rate,** which decides the margin on such machines. An active link sends at least 20 packets a second each way, whatever it carries, and relays held 58,000 links, idle ones included.
-7. **Gateways** probe each unreachable relay every 0.5 s with four transmissions, without backoff. They reported 17,600 outages. By arithmetic this is small.
-8. The two late states have no metric, and that of the surveys no log message.
+1. **Repeat the run,** which now writes `counters.csv`, and once without faults.
+2. **The slow recovery with little headroom.** In one such run, bans that missed the stores were broadcast, and then written and pushed by every member: 300 calls a second, and twice the polls. The ticket store got 150 calls a second instead of 10,
+   which we have not traced. Viewers that had moved needed 1.4 times the subscriptions and twice the links afterwards.
+3. **The viewers do not degrade in proportion.** At 0.7 of the demand all of them freeze, because each of a frame's hops passes the queue. No priority protects some shows.
+4. **Stalls of single machines** raise no delay while most peers are timely. Relays then still search at several hundred subscriptions a second in big-night.
+5. **Loss without delay,** as behind a policer, and a late path between two timely regions extend no timeout. Stores measure no delay. The SDK's silence timeout is fixed.
+6. **The steady packet rate,** which decides the margin on such machines. An active link sends at least 20 packets a second each way, whatever it carries.

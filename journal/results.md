@@ -701,3 +701,45 @@ experience ran side by side, on 16 cores each. All runs were valid. Steal time w
 | slow-relays, 1045 | First frame p99 in the fault, ms | Not run | 463 |
 
 That showtime run of 909628e is a poor baseline. Its two good runs in the first table had a smooth start of 449 and 457 ms.
+
+### Six scenarios on e98173aa
+
+One run each at `cores32`, alone on 32 cores.
+
+| Scenario, seed | Status | Steal, % | Figures (limit) |
+|---|---|---|---|
+| big-night, 1031 | **fail** | 14.5 | Impaired seconds 7.7% (1.5), stranded 1.2% (0.3), first frame p99 1,620 ms (1,500). Another run at 21% steal time failed with 5.4% impaired. |
+| region-loss, 1032 | pass | 0.2 | Recovery p95 0 ms (2,000), first frame p95 in the dead region 514 ms (1,500) |
+| many-shows, 1033 | pass | 3.3 | First frame p99 420 ms (750), impaired 0.05% (1.5) |
+| zone-loss, 1034 | pass | 0.1 | First frame p99 in the loss 654 ms (1,500), 3.4% notice it |
+| auction, 1035 | pass | 0.1 | Live delay p95 471 ms (650), 97.7% on the deadline (85), 7.6% notice the crash (15) |
+| slow-relays, 1036 | pass | 0.1 | First frame p99 in the fault 472 ms (600), impaired 0.64% (1.5) |
+
+### big-night and stolen time
+
+Seed 1031 at `cores32`, in this order. The short runs end at 60 s, before the region's loss. `experiments/stolen-time` took the added share of each core.
+
+| Build | Run | Steal; added, % | Status | Impaired from 30 s, % | Zone's recovery p95, ms |
+|---|---|---|---|---|---|
+| 1e0cb5be | Whole | 3.6; 0 | pass | 0.06 | 1,932 |
+| e98173aa | Whole | 10.3; 0 | pass | 0.06 | 1,656 |
+| 1e0cb5be | Short | 37; 20 | invalid | **9.3** | **10,905** |
+| e98173aa | Short | 0.05; 0 | pass | 0.05 | 1,690 |
+| Before the delay meter | Short | 5.5; 30 | invalid | 0.29 | 1,753 |
+| With it | Short | 15.3; 30 | invalid | **4.3** | 1,739 |
+
+The failure follows the stolen time, and the older build has it too, so e98173aa shows no regression. The last two rows had different steal times, and the second a generator that stalled for 1.6 s, so they rank no builds.
+[The journal](fleet-collapse.md#stolen-time-and-a-zones-loss) has a comparison on four cores.
+
+With the meter and the bundles of frames, one run each. All but big-night ran in pairs, on 16 cores each.
+
+| Scenario, seed | Status | Steal, % | Figures (limit) |
+|---|---|---|---|
+| big-night, 1041 | pass | 0.1 | Impaired 0.06% (1.5), recovery p95 1,686 ms after the zone's loss and 1,541 after the region's |
+| region-loss, 1042 | **fail**, with a late generator | 18 | Recovery p95 2,955 ms (2,000), stranded 0.44% (0.1), impaired 3.3% (1.5) |
+| zone-loss, 1043 | pass | 60 | First frame p99 in the loss 820 ms (1,500), recovery p99 610 ms (2,000) |
+| slow-relays, 1044 | **fail** | 0.1 | Impaired 1.75% (1.5), first frame p99 in the fault 477 ms (600) |
+| gray-failures, 1045 | **fail** | 0.0 | All printed criteria pass. The reason was not kept. |
+
+slow-relays then ran shrunk sixfold on 4 cores, with seed 1044. It had 0.85 and 2.1% impaired seconds with the meter alone, 2.2 to 3.8% in four runs with one or both of the later changes to links and suspects,
+and 1.8% with the meter disabled, at 5% steal time. Every build had the bundles. The slow relays do measure a delay. **The cause of the failure is not known.**
