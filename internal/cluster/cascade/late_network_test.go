@@ -158,3 +158,22 @@ func TestTransitRequestAsksOnlyTheFastestRegions(t *testing.T) {
 		}
 	})
 }
+
+func TestRecordThatEndsAGapMakesItsParentNoSuspect(t *testing.T) {
+	t.Parallel()
+	runFleet(t, DefaultFanOut, []int{6}, func(t *testing.T, f *fleet) {
+		f.regions[0][0].startHost(testShow, false)
+		relay := f.regions[0][1]
+		feed := relay.Acquire(testShow)
+		time.Sleep(time.Second)
+		u := feed.state.upstream.Load()
+		u.mutex.Lock()
+		only := u.subscriptions[0]
+		u.mutex.Unlock()
+		// As after a pause of this relay, no timer has fired, and a link reports a packet's records before its keepalive.
+		only.HandleSuspension(time.Now().Add(2 * localSilenceTimeout))
+		if relay.suspects.times.Load() != nil {
+			t.Error("the parent is a suspect")
+		}
+	})
+}

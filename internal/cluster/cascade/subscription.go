@@ -60,7 +60,11 @@ func (s *subscription) handleEvent(now time.Time, apply func()) {
 	defer u.mutex.Unlock()
 	// Under a newer route of the feed, this subscription might close a loop.
 	if !s.hasEnded && u.feed.upstream.Load() == u {
-		if apply(); !u.isSteady(now, s) {
+		// HandleKeepalive follows only the packet's last record. Until then, a poll would suspect the parent for the gap that has ended.
+		if apply(); !s.hasEnded {
+			s.lastDatagramTime = now
+		}
+		if !u.isSteady(now, s) {
 			u.poll(now)
 		}
 	}

@@ -27,6 +27,8 @@ const (
 	subscriptionRetryInterval = time.Second
 	// upstreamPollInterval is the resolution of these timeouts.
 	upstreamPollInterval = 20 * time.Millisecond
+	// minPause is far above the lateness of a timer in a process that runs.
+	minPause = 5 * time.Millisecond
 	// steadyPollInterval is shorter than each silence timeout by more than a frame, so the timer does not fire meanwhile.
 	steadyPollInterval = 60 * time.Millisecond
 	// maxSubscriptionLag is how many frames a subscription may be behind the cache and still count as delivering.
@@ -117,7 +119,11 @@ func (u *upstream) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
-		case <-u.timer.C:
+		case dueTime := <-u.timer.C:
+			// After a pause of this process, the parents' datagrams are still in the socket.
+			if overshoot := time.Since(dueTime); overshoot >= minPause {
+				time.Sleep(min(overshoot, upstreamPollInterval))
+			}
 			u.mutex.Lock()
 			u.poll(time.Now())
 			u.mutex.Unlock()
