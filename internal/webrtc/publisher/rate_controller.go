@@ -93,7 +93,8 @@ func (c *RateController) recordFeedback(now time.Time, report uplinkReport) {
 	for _, bitrate := range c.bitrates {
 		target += bitrate
 	}
-	if c.uplink.sendRate == 0 || c.uplink.sendRate >= minUsedShare*float64(target) {
+	// The first layer's minimum can keep the target above what the pacer lets through.
+	if c.uplink.sendRate == 0 || c.uplink.sendRate >= minUsedShare*min(float64(target), c.uplink.rate) {
 		maxRate = c.maxRate
 	}
 	c.uplink.recordReport(timedReport{report, now}, maxRate)

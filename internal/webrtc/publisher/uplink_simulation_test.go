@@ -344,3 +344,14 @@ func TestEncoderWithOnlyOversizedKeyframesHasVideo(t *testing.T) {
 		t.Error("no frame has arrived in 20 s, expected the keyframes")
 	}
 }
+
+func TestEstimateRisesFromFarBelowTheLeastBitrate(t *testing.T) {
+	const leastBitrate = 2_000_000
+	s := newUplinkSimulation(t, []BitrateRange{{leastBitrate, leastBitrate}}, true, fastUplink, 1)
+	s.runFor(5 * time.Second)
+	s.sides[link.Downlink].endpoint.(*layerSet).options.RateController.uplink.recordCapacity(leastBitrate / 10)
+	s.runFor(20 * time.Second)
+	if frameCount := len(s.tracks[media.FirstVideoTrack].Since(s.runFor(10 * time.Second))); frameCount < 280 {
+		t.Errorf("%d frames have arrived in 10 s, expected at least 280", frameCount)
+	}
+}
