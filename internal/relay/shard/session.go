@@ -12,6 +12,7 @@ import (
 	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/relay/overload"
 	"github.com/liverelay/liverelay/internal/relay/sessionlog"
+	"github.com/liverelay/liverelay/internal/support/hugepages"
 	"github.com/liverelay/liverelay/internal/support/prefetch"
 	"github.com/liverelay/liverelay/internal/support/timerwheel"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
@@ -137,6 +138,7 @@ func (s *Session) Initialize(shard *Shard, peer Peer, kind Kind, show string) {
 	s.timer.Value = s
 	s.bindToShard(shard)
 	s.owner.Store(shard)
+	hugepages.CountNewSession()
 }
 
 // bindToShard sets the fields that refer to the session's shard.

@@ -5,31 +5,20 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"time"
 	"unsafe"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
-
-	"github.com/liverelay/liverelay/internal/support/periodic"
-	"github.com/liverelay/liverelay/internal/support/processors"
 )
 
 const (
-	collapseInterval = 5 * time.Second
-	// minCPUTime per collapseInterval leaves out an idle process, which would save less than the collapses cost.
-	minCPUTime   = collapseInterval / 20
 	settingsPath = "/sys/kernel/mm/transparent_hugepage/"
 	// At most one in maxAbsentPageDivisor pages of a range may be absent, because a collapse makes them resident.
 	maxAbsentPageDivisor = 8
-	// A thread that touches a range during its collapse waits. So a pause of pauseFactor times the duration of the
-	// collapses follows each maxBusyTime of them.
-	maxBusyTime = time.Millisecond
-	pauseFactor = 20
 )
 
-// CollapseMemory collapses the process's code and resident heap every few seconds, until ctx ends. It does that only where the
-// kernel's setting is "madvise": "always" needs no help, and "never" is the operator's choice.
+// CollapseMemory collapses the process's code and resident heap every few seconds of steady load, until ctx ends. It does
+// that only where the kernel's setting is "madvise": "always" needs no help, and "never" is the operator's choice.
 //
 // MADV_HUGEPAGE is no alternative: a page fault of any thread could then wait for the kernel's memory compaction.
 func CollapseMemory(ctx context.Context) {
@@ -37,28 +26,15 @@ func CollapseMemory(ctx context.Context) {
 	if err != nil || !strings.Contains(readSetting("enabled"), "[madvise]") {
 		return
 	}
-	cpuTime := processors.ReadCPUTime()
-	periodic.Run(ctx, collapseInterval, func() {
-		if processors.ReadCPUTime()-cpuTime >= minCPUTime {
-			collapseRanges(ctx, uintptr(hugePageSize))
-		}
-		cpuTime = processors.ReadCPUTime()
-	})
-}
-
-func collapseRanges(ctx context.Context, size uintptr) {
-	var busyTime time.Duration
-	for _, start := range listResidentRanges(size) {
-		startTime := time.Now()
-		// This fails before Linux 6.1, without a free huge page, and for code on some file systems. The small pages then stay.
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, size, unix.MADV_COLLAPSE)
-		if busyTime += time.Since(startTime); busyTime >= maxBusyTime {
-			if isRunning := periodic.Sleep(ctx, pauseFactor*busyTime); !isRunning {
-				return
-			}
-			busyTime = 0
-		}
+	collapser := collapser{
+		readActivity: readActivity,
+		listRanges:   func() []uintptr { return listResidentRanges(uintptr(hugePageSize)) },
+		collapseRange: func(start uintptr) {
+			// This fails before Linux 6.1, without a free huge page, and for code on some file systems. The small pages then stay.
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, uintptr(hugePageSize), unix.MADV_COLLAPSE)
+		},
 	}
+	collapser.run(ctx)
 }
 
 // readSetting returns the empty string on a kernel without transparent huge pages.
