@@ -41,11 +41,18 @@ func findNextMultiple(offset gridTime, interval time.Duration) gridTime {
 }
 
 // socketActivity tells a busy socket, which is polled once per interval, from one whose datagrams end the wait.
-type socketActivity struct{ idleTime, pollEndTime gridTime }
+type socketActivity struct {
+	idleTime, pollEndTime gridTime
+	// readCount counts the reads with datagrams since the socket was idle, up to those that make it busy.
+	readCount int
+}
 
-func (a *socketActivity) recordDatagrams(now gridTime, interval time.Duration) {
-	wasIdle := now >= a.idleTime
-	if a.idleTime = now + idleIntervalCount*interval; !wasIdle {
+func (a *socketActivity) recordDatagrams(now gridTime, interval time.Duration, busyReadCount int) {
+	if now >= a.idleTime {
+		a.readCount = 0
+	}
+	a.idleTime, a.readCount = now+idleIntervalCount*interval, min(a.readCount+1, busyReadCount)
+	if a.readCount == busyReadCount {
 		a.pollEndTime = a.idleTime
 	}
 }
@@ -58,6 +65,10 @@ const (
 	urgentSocket
 	maxSocketCount
 )
+
+// busyReadCounts are the reads with datagrams from which a socket is polled. Polling ends with idleIntervalCount empty
+// reads, which the few datagrams of one handshake would not repay. Those of the main socket share the ticks of other work.
+var busyReadCounts = [maxSocketCount]int{mainSocket: 2, urgentSocket: 2 * idleIntervalCount}
 
 // wakeSchedule decides when a Conn's wait ends.
 type wakeSchedule struct {
@@ -108,7 +119,7 @@ func (s *wakeSchedule) planWait(readTime, deadline gridTime) gridTime {
 func (s *wakeSchedule) updateActivities(readTime gridTime) {
 	for index, interval := range [...]time.Duration{mainSocket: LongWakeInterval, urgentSocket: ShortWakeInterval} {
 		if s.datagramCounts[index] > 0 {
-			s.activities[index].recordDatagrams(readTime, interval)
+			s.activities[index].recordDatagrams(readTime, interval, busyReadCounts[index])
 		}
 	}
 	switch count := s.datagramCounts[mainSocket]; {

@@ -17,6 +17,9 @@ func planAfterRead(schedule *wakeSchedule, readTime gridTime, socketIndex, count
 func TestBusySocketIsPolledOnTheGridUntilItIsIdle(t *testing.T) {
 	for index, interval := range []time.Duration{mainSocket: LongWakeInterval, urgentSocket: ShortWakeInterval} {
 		schedule := wakeSchedule{maxDatagramsPerWake: 64}
+		for range busyReadCounts[index] - 2 {
+			planAfterRead(&schedule, 0, index, 1)
+		}
 		actual := []gridTime{
 			planAfterRead(&schedule, interval/4, index, 1),
 			planAfterRead(&schedule, interval/2, index, 1),
@@ -25,6 +28,19 @@ func TestBusySocketIsPolledOnTheGridUntilItIsIdle(t *testing.T) {
 		}
 		if expected := []gridTime{noWakeTime, interval, 2 * interval, noWakeTime}; !slices.Equal(actual, expected) {
 			t.Errorf("socket %d: wake times = %v, expected %v", index, actual, expected)
+		}
+	}
+}
+
+func TestSeparateHandshakesDoNotStartPolling(t *testing.T) {
+	const datagramsPerHandshake = 4
+	schedule := wakeSchedule{maxDatagramsPerWake: 64}
+	for startTime := gridTime(0); startTime < time.Second; startTime += 20 * millisecond {
+		for index := range gridTime(datagramsPerHandshake) {
+			readTime := startTime + index*millisecond
+			if wakeTime := planAfterRead(&schedule, readTime, urgentSocket, 1); wakeTime != noWakeTime {
+				t.Fatalf("wake time after the read at %v = %v, expected none", readTime, wakeTime)
+			}
 		}
 	}
 }
