@@ -34,17 +34,17 @@ type Generation uint64
 type Position uint64
 
 // Frame is one H.264 access unit, one Opus packet or one heartbeat. It is immutable once it is in a
-// Stream.
+// Stream. Its size is a multiple of a cache line on 64-bit platforms, so one line has all fields up to Data.
 type Frame struct {
 	Track Track
 	// Keyframe is true if the frame decodes alone: an IDR with its SPS and PPS, and every frame of
 	// the audio and heartbeat tracks.
-	Keyframe   bool
-	Generation Generation
-	Position   Position
+	Keyframe bool
 	// Timestamp is the host's RTP timestamp: 90 kHz for video and 48 kHz for audio. Its offset
 	// differs between tracks and generations.
-	Timestamp uint32
+	Timestamp  uint32
+	Generation Generation
+	Position   Position
 	// CaptureTime is the Unix time in microseconds on one clock for all tracks of a generation.
 	CaptureTime int64
 	// Data is Annex B for video.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/chunk"
+	"github.com/liverelay/liverelay/internal/support/prefetch"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
@@ -146,6 +147,10 @@ func (s *Sender) fitsBundle(next selection, size int) bool {
 	return !isWhole && held.Len() == 0
 }
 
+// framePrefetchSize covers an audio frame, and the bytes of a video frame before the CPU's own prefetcher starts. In a
+// small show, no other viewer has read them.
+const framePrefetchSize = 1024
+
 // queueBundle starts the transfer of the frames from firstIndex.
 func (s *Sender) queueBundle(now time.Duration, firstIndex int, pause time.Duration) {
 	state := &s.bundles
@@ -158,6 +163,7 @@ func (s *Sender) queueBundle(now time.Duration, firstIndex int, pause time.Durat
 			hold = min(hold, max(wallTime.Sub(frame.ArrivalTime), 0))
 		}
 		frames[index] = frame.InEra(s.era)
+		prefetch.LoadPrefix(frames[index].Data, framePrefetchSize)
 	}
 	shardSize, dataCount := chunk.ChooseBundleShardSize(chunk.MeasureBundle(frames), s.getBundleDatagramSize())
 	t := transfer{

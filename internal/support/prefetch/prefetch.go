@@ -29,6 +29,13 @@ func Load[T any](value *T) {
 	loadRegions([]region{newRegion(uintptr(unsafe.Pointer(value)), unsafe.Sizeof(*value))})
 }
 
+// LoadPrefix starts loading the first size bytes of data.
+func LoadPrefix(data []byte, size int) {
+	if len(data) > 0 {
+		loadRegions([]region{newRegion(uintptr(unsafe.Pointer(&data[0])), uintptr(min(len(data), size)))})
+	}
+}
+
 // WorkingSet lists the memory that a task will use. Its owner fills it while that memory is in the cache.
 // The zero value is empty.
 type WorkingSet struct {
