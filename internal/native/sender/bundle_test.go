@@ -1,9 +1,11 @@
 package sender
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/native/chunk"
 	"github.com/liverelay/liverelay/internal/shows"
 )
@@ -36,5 +38,24 @@ func TestBundlesNeedAViewerThatAcceptsThemAndPausesNeedItsBuffer(t *testing.T) {
 		if state := &peer.sender.bundles; state.nextNumber > 0 != test.expectsBundles || state.pause != test.expectedPause {
 			t.Errorf("%s: %d bundles with a pause of %v, expected %+v", name, state.nextNumber, state.pause, test)
 		}
+	}
+}
+
+func TestBundleWithParityFitsOneSend(t *testing.T) {
+	continuation := chunk.Continuation{AcceptsBundles: true}
+	continuation.Next[media.FirstVideoTrack] = newVideoFrame(2).Position
+	peer := newTestPeer(Config{Stream: newTestStream(3), RTT: 120 * time.Millisecond, Continuation: continuation.Append(nil)})
+	var sizes []int
+	peer.onWrite = func(size int) {
+		if size > chunk.PacketOverhead {
+			sizes = append(sizes, size)
+		}
+	}
+	peer.pollFor(t, 0)
+	if peer.sender.bundles.nextNumber != 1 || peer.sender.statistics.ParityPacketCount == 0 {
+		t.Fatalf("%d bundles with %+v, expected 1 with parity", peer.sender.bundles.nextNumber, peer.sender.statistics)
+	}
+	if slices.IndexFunc(sizes, func(size int) bool { return size < sizes[0] }) != len(sizes)-1 {
+		t.Errorf("datagram sizes = %v, expected only the last to be short", sizes)
 	}
 }

@@ -100,6 +100,7 @@ func listColumns(experiment string) []column {
 				return 100
 			}),
 			impaired, stutter, liveDelay, overflows,
+			newMeanColumn("sends", func(r *result) int { return r.SteadyCost.SendCount }),
 			newMeanColumn("skips", func(r *result) uint64 { return r.Receiver.SkipCount }),
 		}
 	}
