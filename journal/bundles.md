@@ -80,7 +80,7 @@ On links that we did not tune to, with 60 simulated viewers per link and a show 
 ### A relay with a fifth of its CPU time
 `TestFleetAnswersEveryAttemptInADeepOverload` gave a relay 20% of what it had used, which fell from 0.070 to 0.051 cores. The fleet then collapsed, and so did the earlier code in 4 of 6 runs at that quota.
 We first blamed large bursts, and shortened the late polls: 4 of 6 runs still failed. A trace showed a hinted timeout of 350 ms beside a wait of 465. A long hint at once, and no handshakes
-while playing viewers wait, gave 0 failures in 96 runs at 20%, but 3 in 24 at 18%, and one in a later run of the package. Sound and answers have not become cheaper, so the test's quota is now 0.065 cores, with 0 failures in 120.
+while playing viewers wait, gave 0 failures in 96 runs at 20%, but 3 in 24 at 18%, and one in a later run of the package. [Hints that end a long silence](bugs/unanswered-in-deep-overload.md#a-cycle-of-polls-longer-than-the-longest-timeout) removed that cause, and the quota is 20% again.
 
 ## Wrong guesses
 - We took bit 7 of the continuation for free, because the specification said that it is ignored. Released SDKs set it, and froze. The test of a rolling restart found that.

@@ -116,10 +116,11 @@ func findViolation(t *testing.T, runCase func(*fleet) error) (err error) {
 }
 
 // findUnansweredAttempts applies scheduleFault to every serving relay.
-func findUnansweredAttempts(t *testing.T, scheduleFault func(f *fleet, relay *fleetRelay)) error {
+func findUnansweredAttempts(t *testing.T, scheduleFault func(f *fleet, relay *fleetRelay, usedCores float64)) error {
 	return findViolation(t, func(f *fleet) error {
+		usedCores := f.measureUsedCores()
 		for _, relay := range f.regions[0].servingRelays {
-			scheduleFault(f, relay)
+			scheduleFault(f, relay, usedCores)
 		}
 		f.runFor(deepOverloadDuration)
 		for _, v := range f.viewers {
@@ -129,14 +130,11 @@ func findUnansweredAttempts(t *testing.T, scheduleFault func(f *fleet, relay *fl
 	})
 }
 
-// With deepOverloadCores, about a quarter of its usual CPU time, a relay cannot even send all sound. The quota is no share
-// of that time, because cheaper video makes neither the sound nor the answers cheaper.
-const deepOverloadCores = 0.065
-
+// With 20% of its CPU time, a relay cannot even send all sound.
 func TestFleetAnswersEveryAttemptInADeepOverload(t *testing.T) {
 	t.Parallel()
-	err := findUnansweredAttempts(t, func(f *fleet, relay *fleetRelay) {
-		f.scheduleLimit(&relay.cpu.quota, deepOverloadCores, 0, deepOverloadDuration)
+	err := findUnansweredAttempts(t, func(f *fleet, relay *fleetRelay, usedCores float64) {
+		f.scheduleLimit(&relay.cpu.quota, 0.2*usedCores, 0, deepOverloadDuration)
 	})
 	if err != nil {
 		t.Error(err)
@@ -146,7 +144,7 @@ func TestFleetAnswersEveryAttemptInADeepOverload(t *testing.T) {
 func TestFleetAnswersEveryAttemptUnderLongPauses(t *testing.T) {
 	t.Parallel()
 	const pause, period = 850 * time.Millisecond, time.Second
-	err := findUnansweredAttempts(t, func(f *fleet, relay *fleetRelay) {
+	err := findUnansweredAttempts(t, func(f *fleet, relay *fleetRelay, _ float64) {
 		for start := f.drawDuration(0, pause/2); start < deepOverloadDuration; start += period {
 			f.schedulePause(relay, start, start+pause)
 		}

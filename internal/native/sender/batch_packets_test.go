@@ -86,3 +86,19 @@ func TestSuspensionDiscardsQueuedVideo(t *testing.T) {
 		t.Errorf("%d sends of suspended video, expected 0", sendCount)
 	}
 }
+
+func TestHintsPreventTheLongestTimeoutWithoutAPoll(t *testing.T) {
+	peer := newBatchedPeer(t)
+	peer.playBatches(7)
+	hint := chunk.OverloadHint{SilenceTimeout: chunk.MaxHintedSilenceTimeout, Lifetime: 3 * time.Second}
+	packetTime := peer.now
+	peer.onWrite = func(int) { packetTime = peer.now }
+	for range 30 {
+		peer.now = peer.now.Add(100 * time.Millisecond)
+		peer.sender.feedbackTime = peer.sender.getOffset(peer.now)
+		if silence := peer.now.Sub(packetTime); silence > hint.SilenceTimeout-hintMargin {
+			t.Fatalf("silence = %v, expected hintMargin less than %v", silence, hint.SilenceTimeout)
+		}
+		peer.sender.AnnounceOverload(peer.now, peer, hint)
+	}
+}
