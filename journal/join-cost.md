@@ -160,6 +160,17 @@ The load is `join-rate.toml` with 10 steady viewers and `--gro`. All builds have
 The third row's runs are `invalid` for the generator's lag. In two of them, the new relay's 10 steady viewers had 20 and 24% impaired seconds, against at most 1%; in the valid EPYC runs they had at most 2%.
 At 1,350 offered and with bundles, the generator collapsed, and the ratios were 1.11, 1.03 and 1.20. Below saturation, the first frame's p50 and p99 were 110 and 453 ms, against 111 and 458.
 
+**The impaired seconds came from the generator.** We suspected the batches, huge pages and bundles. But those seconds had no freeze, only wrong speeds, and a lagging generator records its own late callbacks as such.
+The faster relay admits more joins, so its generator lags more. With one cluster at a time, and a busy loop that takes half of the relay's core:
+
+| 1,300 joins/s offered, 10 steady viewers | Joins/s | Generator's p99 lag, ms | Impaired seconds, % |
+|---|---|---|---|
+| Side by side at 1,250, as above: 0.3.1, and this release | 656, 932 | 39, 75 | 1.1, 20.6 |
+| Alone: this release, 0.3.1, this release | 1,019, 688, 971 | 4, 2, 3.5 | 0, 0, 0 |
+| Alone with a tenth of the core: this release, 0.3.1 | 73, 67 | 2, 2 | 7.9, 10.0 |
+
+`TestFleetPlaysThroughJoinFlood` checks the same in virtual time, where half of the taps are served and no second was impaired in 30 runs.
+
 ### Where the time goes
 `perf` samples with the kernel's, in µs per join on the Xeon at 1,400 joins/s, where a batch has about 3 handshakes. The first column is from 600 joins/s, so its fixed costs weigh more: in the round of the second, 0.3.1 took 653 in all.
 The floor is each operation alone in a loop, with full batches, or an estimate where it is marked.

@@ -41,3 +41,27 @@ The handshake fell by a third, but it is only a sixth of a resume. The rest is a
 Bundles made the steady seconds cheaper, which raises this difference; the whole 11 s took 0.84 to 0.89 times the CPU time. A further gain needs fewer sends in those seconds, on a path whose capacity is not yet known.
 
 Before bundles, one run each at `cores32` had 8.3% of a dead relay's viewers notice in `crash-herd.toml` (goal 10%), and 2.7% in `surge-zone.toml` (goal 2.5%).
+
+## Fewer sends
+A trace of 197 resumes had 80 sends each in the first 4 s, and 45 in the next 4 s. About 20 of the 36 extra sends fall in the first half second: 5 or 6 control messages, 5 or 6 bursts until
+the path is validated, 3 to 5 for the rest of the backlog, a probe and some audio. On `wifi` and `cell_good` a viewer had its longest pause after about 300 ms, so bundles cannot start earlier there.
+Most other extra sends go to the quarter of the viewers on `cell_weak` and `cell_edge`, whose links need seconds for the backlog.
+
+The gains are sends per viewer in `sweep crash --show audio`, which counts about 12 s around the crash. The longest pause was then 160 ms.
+
+| Option | Gain | Result |
+|---|---|---|
+| **A bundle's short last shard follows its parity** | 332 to 304 on `cell_weak`. A bundle with parity took two sends. | Chosen. 4.0% noticed against 3.5, of 600. The viewer now restores that shard from parity even without a loss. |
+| A bundle's last burst may be a third longer | 193 to 189 on all links | It overflowed a buffer of 20 kB, and `TestLateTimersDoNotLowerTheCapacityEstimate` failed. |
+| Audio waits for the next burst of a bundle | 193 to 189 | The gaps grow: 6.5% resumed for a relay's pause, against 5.8. |
+| The same for chunks | 732 to 541 on `cell_edge` | 74% froze against 67, of 200. |
+| A nearly full window releases at least 8 packets | 205 to 204, with a pause of 112 ms | Too little. |
+| A continuation with at least 8 Mbit/s starts with bursts of 28 packets | 193 to 189 | After a switch, that rate describes the old path. One seed of `TestContinuationLosesNoFrame` lost a frame. |
+
+All but the fourth together saved 22 of 185 sends around a switch of networks. The rejected ones are in `experiments/resume-sends/fewer-sends.patch`.
+
+**Huge pages** cost 99 µs per resume and 6 to 11 µs per join in the profiles, and paused threads during the herd. A collapse now waits while new sessions take over a tenth of the CPU time, or the memory grows by over an eighth in an interval.
+It stops between two ranges when either begins. That moves the work to a later, steady interval and does not remove it.
+
+**What stands in the way.** Even without any extra send, a resume would keep its 120 datagrams of backlog, its handshake, its checks and tickets, the store and gossip. No option above removes more than a tenth
+of the sends without a cost on some link. The figure is also a difference from steady playback, which bundles made cheaper.
