@@ -28,9 +28,10 @@ const (
 	repairSourceCount = 4
 	// searchSourceCount applies instead while the node knows no source that answers, or has lost its lease.
 	searchSourceCount = 16
-	// lateSourceCount applies instead in a late network, which also makes the stores late. Its sources are the same in each
-	// round, because each new one needs a connection.
-	lateSourceCount = 2
+	// lateSourceCount applies instead in a late network, which also makes the stores late. Each new source needs a
+	// connection, so one is fixed. The other changes every lateSourceRoundCount rounds, because both may lack an entry.
+	lateSourceCount      = 2
+	lateSourceRoundCount = 5
 	// maxConcurrentCopies bounds the pages in memory to about 32 MB.
 	maxConcurrentCopies = 32
 	// memberCallTimeout allows the three round trips of a first call to another region.
@@ -119,7 +120,7 @@ func (l *Log[K, E]) followMembers(ctx context.Context) {
 			continue
 		}
 		roundTime, wasSynchronized := time.Now(), l.IsSynchronized()
-		positions = l.copyMembers(ctx, positions, &members)
+		positions = l.copyMembers(ctx, round, positions, &members)
 		switch {
 		case wasSynchronized:
 			l.finishRound(ctx, roundTime, members.countSources(), &current)
@@ -168,7 +169,7 @@ func (l *Log[K, E]) hasFallbackSource(members sourceCounts, canUseLogs bool) boo
 // copyMembers runs one round from the previous positions, and returns those of the current sources. It replaces
 // the states in copied.
 func (l *Log[K, E]) copyMembers(
-	ctx context.Context, previous map[string]*transfer, copied *sourceTable,
+	ctx context.Context, round int, previous map[string]*transfer, copied *sourceTable,
 ) map[string]*transfer {
 	addresses := slices.Concat(l.options.ListMemberAddresses(), l.listPeerAddresses())
 	rand.Shuffle(len(addresses), func(a, b int) { addresses[a], addresses[b] = addresses[b], addresses[a] })
@@ -181,7 +182,10 @@ func (l *Log[K, E]) copyMembers(
 		order := rendezvous.HashShow(l.instance)
 		score := func(address string) uint64 { return order.Score(ids.DeriveRelayID(address)) }
 		slices.SortFunc(addresses, func(a, b string) int { return cmp.Compare(score(a), score(b)) })
-		sourceCount = lateSourceCount
+		if sourceCount = lateSourceCount; len(addresses) > sourceCount {
+			index := 1 + round/lateSourceRoundCount%(len(addresses)-1)
+			addresses[1], addresses[index] = addresses[index], addresses[1]
+		}
 	}
 	copied.removeSources()
 	positions := make(map[string]*transfer, len(addresses))

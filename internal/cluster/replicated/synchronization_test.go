@@ -9,6 +9,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth/authtest"
 	"github.com/liverelay/liverelay/internal/store/storetest"
+	"github.com/liverelay/liverelay/internal/support/netdelay"
 )
 
 // newRegionWithRelays returns stopped nodes. The relays have disks, and know each other.
@@ -122,6 +123,26 @@ func TestRelaysWithoutAQuorumCloseTheirGaps(t *testing.T) {
 		"the entry at a relay that has lost its stores",
 		func() bool { return running.IsRevoked(identity) },
 	)
+}
+
+func TestRelayInALateNetworkReachesEverySource(t *testing.T) {
+	t.Parallel()
+	stores, relays := newRegionWithRelays(t, lateSourceCount+2)
+	running, sources, meter := relays[0], relays[1:], new(netdelay.Meter)
+	running.options.RPCClient.SetDelayMeter(meter)
+	for range 100 { // A delay decays only from the time of its sample.
+		meter.RecordRoundTrip(time.Now().Add(time.Hour), netdelay.LateDelay)
+	}
+	startAndSynchronize(t, append(stores, running)...)
+	stopNodes(stores...)
+	running.mux.Store(http.NewServeMux())
+	for _, source := range sources {
+		source.serveList(t)
+		source.markSynchronized()
+		_, entry := makeToken(source.address)
+		requireNoError(t, source.AddEntries([]testEntry{entry}))
+	}
+	storetest.WaitUntil(t, "the entry of each source", func() bool { return running.GetEntryCount() == len(sources) })
 }
 
 func TestStoreRecoversADamagedLog(t *testing.T) {
