@@ -145,7 +145,7 @@ func (o *PublisherOptions) validate() error {
 		return errors.New("OnParticipantVideo is set, expected OnParticipantsChange too")
 	}
 	if size := o.MaxPacketSize; size != 0 && (size < rtpmedia.MinHostPacketSize || size > rtpmedia.MaxHostPacketSize) {
-		return fmt.Errorf("MaxPacketSize is %d bytes, expected %d to %d", size, rtpmedia.MinHostPacketSize, rtpmedia.MaxHostPacketSize)
+		return fmt.Errorf("the packet size MaxPacketSize is %d bytes, expected %d to %d", size, rtpmedia.MinHostPacketSize, rtpmedia.MaxHostPacketSize)
 	}
 	return ids.ValidateShowName(o.Show)
 }

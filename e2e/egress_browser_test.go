@@ -63,7 +63,8 @@ func playURL(t *testing.T, page *browser.Page, name, url string, usesHLSJS bool,
 func decodeURL(t *testing.T, url, limit string) *presentation {
 	// One fetch, so that both tracks of a live playlist are of the same time.
 	file := t.TempDir() + "/copy.nut"
-	requireNoError(t, os.WriteFile(file, runFFmpeg(t, nil, "-i "+url+limit+" -c copy -f nut"), 0o600))
+	// A live segment can start within a GOP. The copy omits those frames, and so must the probe of the input.
+	requireNoError(t, os.WriteFile(file, runFFmpeg(t, nil, "-skip_frame:v nokey -i "+url+limit+" -c copy -f nut"), 0o600))
 	result := &presentation{annexB: runFFmpeg(t, nil, "-i "+file+" -c:v copy -bsf:v h264_mp4toannexb -f h264")}
 	sound := runFFmpeg(t, nil, "-i "+file+" -f s16le")
 	result.pcm = make([]int16, len(sound)/2)

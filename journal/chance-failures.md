@@ -48,3 +48,7 @@ and the monitor thread, which would take its processor, sleeps until the next ti
 | 5 or 10 s | 0.05, 1.3 and 3.4 s |
 
 The end-to-end tests now keep a timer of 100 ms. Nodes always have short timers. We have no stack of the failed run, so the cause is inferred.
+
+## A live segment that starts within a GOP
+`TestBrowserPlaysLiveHLSAReplayAndAClip` failed once on ffmpeg's "Missing reference picture". ffmpeg probes its input by decoding the first frames, and reports that if they start where the frame number wraps:
+with files cut at frames 16 to 18, 32 and 33, but not at 14, 15 and 31. Its copy omits those frames. The test's probe now skips them too, and the copy is decoded as strictly as before.

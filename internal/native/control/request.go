@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/ids"
+	"github.com/liverelay/liverelay/internal/transport/stun"
 )
 
 // Kind selects the fields of a Request.
@@ -109,9 +110,9 @@ func (r *Request) EncodeInto(buffer []byte, key Key, minimumSize int) []byte {
 	if hasCondition {
 		body = appendResumeCondition(body, r.Condition)
 	}
-	message := beginMessage(buffer, typeRequest, r.Transaction, body, r.DTLS, minimumSize)
+	message := beginMessage(buffer, stun.TypeRequest, r.Transaction, body, r.DTLS, minimumSize)
 	if r.PassSecret != nil {
-		message = appendAttribute(message, attributePassTag, passTagSize, computePassTag(*r.PassSecret, message))
+		message = stun.AppendPaddedAttribute(message, attributePassTag, passTagSize, computePassTag(*r.PassSecret, message))
 	}
 	return finishMessage(message, &key, minimumSize)
 }
@@ -120,7 +121,7 @@ func (r *Request) EncodeInto(buffer []byte, key Key, minimumSize int) []byte {
 func (r *Request) Parse(datagram []byte) error {
 	*r = Request{}
 	body, dtls := r.parseMessage(datagram)
-	body.require(r.messageType == typeRequest)
+	body.require(r.messageType == stun.TypeRequest)
 	r.Transaction, r.DTLS, r.Kind = r.transaction, dtls, Kind(body.readUint8())
 	switch r.Kind {
 	case KindJoin, KindProbe:

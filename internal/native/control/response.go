@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/ids"
+	"github.com/liverelay/liverelay/internal/transport/stun"
 )
 
 // Status is the outcome of a request, or the reason for a notice.
@@ -131,11 +132,11 @@ func (r *Response) EncodeInto(buffer []byte, key *Key) []byte {
 	} else if r.Activity != ShowUnknown {
 		body = append(body, byte(r.Activity))
 	}
-	messageType := uint16(typeErrorResponse)
+	messageType := uint16(stun.TypeErrorResponse)
 	if r.Notice {
-		messageType = typeIndication
+		messageType = stun.TypeIndication
 	} else if r.Status == StatusOK {
-		messageType = typeSuccessResponse
+		messageType = stun.TypeSuccessResponse
 	}
 	return finishMessage(beginMessage(buffer, messageType, r.Transaction, body, r.DTLS, r.PaddedSize), key, r.PaddedSize)
 }
@@ -144,8 +145,8 @@ func (r *Response) EncodeInto(buffer []byte, key *Key) []byte {
 func (r *Response) Parse(datagram []byte) error {
 	*r = Response{}
 	body, dtls := r.parseMessage(datagram)
-	body.require(r.messageType != typeRequest)
-	r.Transaction, r.DTLS, r.Notice = r.transaction, dtls, r.messageType == typeIndication
+	body.require(r.messageType != stun.TypeRequest)
+	r.Transaction, r.DTLS, r.Notice = r.transaction, dtls, r.messageType == stun.TypeIndication
 	r.Status = Status(body.readUint8())
 	r.Relay = ids.RelayID(body.readUint64())
 	r.Connection = ConnectionID(body.readUint32())

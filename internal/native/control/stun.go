@@ -9,33 +9,20 @@ import (
 	"golang.org/x/crypto/cryptobyte"
 
 	"github.com/liverelay/liverelay/internal/crypto/mac"
-)
-
-// The Binding message types of RFC 8489. This package frames STUN itself because the SDK imports it, and
-// a program that imports pion/stun does not link for Android without -checklinkname=0.
-const (
-	typeRequest         = 0x0001
-	typeIndication      = 0x0011
-	typeSuccessResponse = 0x0101
-	typeErrorResponse   = 0x0111
+	"github.com/liverelay/liverelay/internal/transport/stun"
 )
 
 const (
 	// attributeBody is always the first attribute, which tells our messages from standard ICE.
-	attributeBody      = 0xC0A0
-	attributeDTLS      = 0xC070 // DTLS-in-STUN DATA, as in Chromium and pion.
-	attributePadding   = 0x0026 // RFC 5780.
-	attributeIntegrity = 0x0008
+	attributeBody    = 0xC0A0
+	attributeDTLS    = 0xC070 // DTLS-in-STUN DATA, as in Chromium and pion.
+	attributePadding = 0x0026 // RFC 5780.
 
-	magicCookie         = 0x2112A442
-	stunHeaderSize      = 20
-	attributeHeaderSize = 4
-	integritySize       = attributeHeaderSize + sha1.Size
 	// maxFramingSize covers the header, and the attributes apart from the values of the body and of DTLS.
 	maxFramingSize = 84
 
 	// STUNSelectorOffset is the offset of the shard selector in a STUN message.
-	STUNSelectorOffset = 8
+	STUNSelectorOffset = stun.TransactionIDOffset
 	// FeedbackSelectorOffset is the offset of the shard selector in a viewer's SRTCP packet.
 	FeedbackSelectorOffset = 4
 	// FeedbackPacketType is the RTCP type of a viewer's feedback: APP.
@@ -44,8 +31,8 @@ const (
 
 // IsControl reports whether datagram looks like a Request or a Response.
 func IsControl(datagram []byte) bool {
-	return len(datagram) >= stunHeaderSize+attributeHeaderSize && datagram[0] < 4 &&
-		binary.BigEndian.Uint32(datagram[4:]) == magicCookie && binary.BigEndian.Uint16(datagram[stunHeaderSize:]) == attributeBody
+	return len(datagram) >= stun.HeaderSize+stun.AttributeHeaderSize && stun.HasHeader(datagram) &&
+		binary.BigEndian.Uint16(datagram[stun.HeaderSize:]) == attributeBody
 }
 
 // GetFeedbackConnection returns the connection that datagram names, if it looks like a viewer's SRTCP.
@@ -54,12 +41,6 @@ func GetFeedbackConnection(datagram []byte) (ConnectionID, bool) {
 		return 0, false
 	}
 	return ConnectionID(binary.BigEndian.Uint32(datagram[FeedbackSelectorOffset:]) &^ 1), true
-}
-
-// appendAttribute appends an attribute of size bytes: value, then zeros up to a multiple of 4.
-func appendAttribute(message []byte, attributeType uint16, size int, value []byte) []byte {
-	message = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(message, attributeType), uint16(size))
-	return append(append(message, value...), make([]byte, (size+3)&^3-len(value))...)
 }
 
 func computeIntegrity(key Key, signed []byte) []byte {
@@ -71,13 +52,10 @@ func computeIntegrity(key Key, signed []byte) []byte {
 func beginMessage(
 	buffer []byte, messageType uint16, transaction TransactionID, body, dtls []byte, minimumSize int,
 ) []byte {
-	message := slices.Grow(buffer[:0], max(minimumSize, len(body)+len(dtls)+maxFramingSize))[:stunHeaderSize]
-	binary.BigEndian.PutUint16(message, messageType)
-	binary.BigEndian.PutUint32(message[4:], magicCookie)
-	copy(message[STUNSelectorOffset:], transaction[:])
-	message = appendAttribute(message, attributeBody, len(body), body)
+	message := stun.Begin(slices.Grow(buffer[:0], max(minimumSize, len(body)+len(dtls)+maxFramingSize)), messageType, stun.TransactionID(transaction))
+	message = stun.AppendAttribute(message, attributeBody, body)
 	if len(dtls) > 0 {
-		message = appendAttribute(message, attributeDTLS, len(dtls), dtls)
+		message = stun.AppendAttribute(message, attributeDTLS, dtls)
 	}
 	return message
 }
@@ -85,15 +63,15 @@ func beginMessage(
 // finishMessage pads the datagram to minimumSize, rounded down to a multiple of 4. A nil key omits
 // MESSAGE-INTEGRITY.
 func finishMessage(message []byte, key *Key, minimumSize int) []byte {
-	if paddingSize := minimumSize&^3 - len(message) - attributeHeaderSize - integritySize; paddingSize >= 0 {
-		message = appendAttribute(message, attributePadding, paddingSize, nil)
+	if paddingSize := minimumSize&^3 - len(message) - stun.AttributeHeaderSize - stun.IntegritySize; paddingSize >= 0 {
+		message = stun.AppendPaddedAttribute(message, attributePadding, paddingSize, nil)
 	}
 	if key == nil {
-		binary.BigEndian.PutUint16(message[2:], uint16(len(message)-stunHeaderSize))
+		stun.SetSize(message, len(message))
 		return message
 	}
-	binary.BigEndian.PutUint16(message[2:], uint16(len(message)-stunHeaderSize+integritySize))
-	return appendAttribute(message, attributeIntegrity, sha1.Size, computeIntegrity(*key, message))
+	stun.SetSize(message, len(message)+stun.IntegritySize)
+	return stun.AppendPaddedAttribute(message, stun.AttributeIntegrity, sha1.Size, computeIntegrity(*key, message))
 }
 
 // envelope is the STUN message around a parsed Request or Response.
@@ -108,24 +86,22 @@ type envelope struct {
 
 // parseMessage returns a reader positioned behind the body's version, and the DTLS datagram.
 func (e *envelope) parseMessage(datagram []byte) (body fieldReader, dtls []byte) {
-	if !IsControl(datagram) || len(datagram) != stunHeaderSize+int(binary.BigEndian.Uint16(datagram[2:])) {
+	if !IsControl(datagram) || len(datagram) != stun.GetSize(datagram) {
 		return fieldReader{failed: true}, nil
 	}
 	e.messageType, e.transaction = binary.BigEndian.Uint16(datagram), TransactionID(datagram[STUNSelectorOffset:])
-	for input := cryptobyte.String(datagram[stunHeaderSize:]); !input.Empty(); {
+	for input := cryptobyte.String(datagram[stun.HeaderSize:]); !input.Empty(); {
 		offset := len(datagram) - len(input)
-		var attributeType uint16
-		var value cryptobyte.String
-		switch {
-		case !input.ReadUint16(&attributeType) || !input.ReadUint16LengthPrefixed(&value) || !input.Skip(-len(value)&3):
+		switch attributeType, value, ok := stun.ReadAttribute(&input); {
+		case !ok:
 			return fieldReader{failed: true}, nil
-		case offset == stunHeaderSize:
+		case offset == stun.HeaderSize:
 			body.input = value
 		case attributeType == attributeDTLS && dtls == nil:
 			dtls = value
 		case attributeType == attributePassTag && dtls != nil:
 			e.tagged, e.passTag = datagram[:offset], value
-		case attributeType == attributeIntegrity && input.Empty():
+		case attributeType == stun.AttributeIntegrity && input.Empty():
 			e.signed, e.integrity = datagram[:offset], value
 		}
 	}

@@ -4,9 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pion/stun/v4"
-
 	"github.com/liverelay/liverelay/internal/transport"
+	"github.com/liverelay/liverelay/internal/transport/stun"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
@@ -46,7 +45,7 @@ type candidatePair struct {
 	lastInputTime time.Time
 
 	// transactionID names the unanswered check. nextCheckTime is zero if no check is scheduled.
-	transactionID [stun.TransactionIDSize]byte
+	transactionID stun.TransactionID
 	isNominating  bool
 	nextCheckTime time.Time
 	checkInterval time.Duration

@@ -5,9 +5,8 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/pion/stun/v4"
-
 	"github.com/liverelay/liverelay/internal/transport"
+	"github.com/liverelay/liverelay/internal/transport/stun"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
@@ -16,10 +15,10 @@ const maxPendingResponses = 32
 
 var (
 	// checkPriority is the priority of a peer-reflexive candidate of component 1 (RFC 8445 5.1.2.1).
-	checkPriority = stun.RawAttribute{Type: stun.AttrPriority, Value: []byte{110, 0xff, 0xff, 0xff}}
+	checkPriority = stun.AppendAttribute(nil, stun.AttributePriority, []byte{110, 0xff, 0xff, 0xff})
 	// Signaling fixes the roles, so the tie-breakers are the values that keep them (RFC 8445 7.3.1.1).
-	controllingRole = stun.RawAttribute{Type: stun.AttrICEControlling, Value: bytes.Repeat([]byte{0xff}, 8)}
-	controlledRole  = stun.RawAttribute{Type: stun.AttrICEControlled, Value: []byte{7: 1}}
+	controllingRole = stun.AppendAttribute(nil, stun.AttributeControlling, bytes.Repeat([]byte{0xff}, 8))
+	controlledRole  = stun.AppendAttribute(nil, stun.AttributeControlled, []byte{7: 1})
 )
 
 // handleSTUN returns false if datagram is malformed or fails authentication.
@@ -27,14 +26,11 @@ func (a *agent) handleSTUN(now time.Time, path udpio.Path, datagram []byte) bool
 	if check := ParseCheck(datagram); check != nil {
 		return a.handleCheck(now, path, check)
 	}
-	message := &stun.Message{Raw: datagram}
-	if message.Decode() != nil {
-		return false
+	message, _ := stun.Parse(datagram)
+	if message.Type == stun.TypeSuccessResponse {
+		return a.handleResponse(now, path, &message)
 	}
-	if message.Type == stun.BindingSuccess {
-		return a.handleResponse(now, path, message)
-	}
-	return message.Type.Class == stun.ClassIndication // A keepalive (RFC 8445 11).
+	return message.Type == stun.TypeIndication // A keepalive (RFC 8445 11).
 }
 
 func (a *agent) handleCheck(now time.Time, path udpio.Path, check *Check) bool {
@@ -58,20 +54,16 @@ func (a *agent) handleCheck(now time.Time, path udpio.Path, check *Check) bool {
 	if !a.pinsPath {
 		pair.lastInputTime = now
 	}
-	pair.budget.RecordReceived(len(request.Raw))
-	address := &stun.XORMappedAddress{IP: path.Remote.Addr().Unmap().AsSlice(), Port: int(path.Remote.Port())}
-	response, err := stun.Build(stun.NewTransactionIDSetter(request.TransactionID), stun.BindingSuccess, address, stun.NewShortTermIntegrity(local.Password), stun.Fingerprint)
-	if err != nil {
-		return false
-	}
-	a.responses = append(a.responses, pendingResponse{pair, response.Raw})
+	pair.budget.RecordReceived(request.Size)
+	response := stun.AppendMappedAddress(stun.Begin(nil, stun.TypeSuccessResponse, request.TransactionID), path.Remote)
+	a.responses = append(a.responses, pendingResponse{pair, stun.Sign(response, local.Password)})
 	if a.isControlling {
 		return true
 	}
 	if !pair.budget.IsValidated() && !a.pinsPath {
 		pair.nextCheckTime, pair.checkInterval = now, 2*firstCheckInterval
 	}
-	if check.hasNomination() {
+	if request.HasUseCandidate {
 		a.nominatedPair = pair
 		if local == a.current.local {
 			a.previous = nil
@@ -83,7 +75,7 @@ func (a *agent) handleCheck(now time.Time, path udpio.Path, check *Check) bool {
 
 func (a *agent) handleResponse(now time.Time, path udpio.Path, response *stun.Message) bool {
 	pair := a.findPair(path)
-	if pair == nil || stun.NewShortTermIntegrity(a.current.remote.Password).Check(response) != nil {
+	if pair == nil || !response.VerifyIntegrity(a.current.remote.Password) {
 		return false
 	}
 	if response.TransactionID != pair.transactionID {
@@ -126,11 +118,11 @@ func (a *agent) buildCheck(pair *candidatePair) []byte {
 	if a.isControlling {
 		role = controllingRole
 	}
-	username := stun.RawAttribute{Type: stun.AttrUsername, Value: []byte(a.current.remote.Ufrag + ":" + a.current.local.Ufrag)}
-	setters := []stun.Setter{stun.NewTransactionIDSetter(pair.transactionID), stun.BindingRequest, username, role, checkPriority}
+	check := stun.Begin(nil, stun.TypeRequest, pair.transactionID)
+	check = stun.AppendAttribute(check, stun.AttributeUsername, []byte(a.current.remote.Ufrag+":"+a.current.local.Ufrag))
+	check = append(append(check, role...), checkPriority...)
 	if pair.isNominating {
-		setters = append(setters, stun.RawAttribute{Type: stun.AttrUseCandidate})
+		check = stun.AppendAttribute(check, stun.AttributeUseCandidate, nil)
 	}
-	// None of these setters can fail.
-	return stun.MustBuild(append(setters, stun.NewShortTermIntegrity(a.current.remote.Password), stun.Fingerprint)...).Raw
+	return stun.Sign(check, a.current.remote.Password)
 }

@@ -1,9 +1,10 @@
 package peer
 
 import (
+	"net/http"
 	"strings"
 
-	"github.com/pion/stun/v4"
+	"github.com/liverelay/liverelay/internal/transport/stun"
 )
 
 // IsSTUN reports whether datagram starts like a STUN message (RFC 7983).
@@ -18,41 +19,26 @@ type Check struct {
 
 // ParseCheck returns nil unless datagram is a Binding request.
 func ParseCheck(datagram []byte) *Check {
-	if !IsSTUN(datagram) {
+	message, ok := stun.Parse(datagram)
+	if !ok || message.Type != stun.TypeRequest {
 		return nil
 	}
-	check := &Check{message: stun.Message{Raw: datagram}}
-	if check.message.Decode() != nil || check.message.Type != stun.BindingRequest {
-		return nil
-	}
-	username, _ := check.message.Attributes.Get(stun.AttrUsername)
-	check.LocalUfrag, check.RemoteUfrag, _ = strings.Cut(string(username.Value), ":")
+	check := &Check{message: message}
+	check.LocalUfrag, check.RemoteUfrag, _ = strings.Cut(string(message.Username), ":")
 	return check
 }
 
 // VerifyIntegrity reports whether the check is signed with the receiver's password.
 func (c *Check) VerifyIntegrity(password string) bool {
-	return stun.NewShortTermIntegrity(password).Check(&c.message) == nil
+	return c.message.VerifyIntegrity(password)
 }
 
 // BuildRefusal returns an error response of 60 bytes. The sender then stops checking that path, unless isBrief is
 // set (RFC 8445 7.2.5.2.4).
 func (c *Check) BuildRefusal(password string, isBrief bool) []byte {
-	code := stun.CodeForbidden
+	code := http.StatusForbidden
 	if isBrief {
-		code = stun.CodeServerError
+		code = http.StatusInternalServerError
 	}
-	// None of these setters can fail.
-	return stun.MustBuild(stun.NewTransactionIDSetter(c.message.TransactionID), stun.BindingError,
-		stun.ErrorCodeAttribute{Code: code}, stun.NewShortTermIntegrity(password), stun.Fingerprint).Raw
-}
-
-// hasNomination reports whether USE-CANDIDATE is among the attributes that MESSAGE-INTEGRITY covers.
-func (c *Check) hasNomination() bool {
-	for _, attribute := range c.message.Attributes {
-		if attribute.Type == stun.AttrUseCandidate || attribute.Type == stun.AttrMessageIntegrity {
-			return attribute.Type == stun.AttrUseCandidate
-		}
-	}
-	return false
+	return stun.Sign(stun.AppendErrorCode(stun.Begin(nil, stun.TypeErrorResponse, c.message.TransactionID), code), password)
 }
