@@ -116,7 +116,8 @@ func (a *assembly) addChunk(mediaChunk *chunk.Chunk) (needed bool, recoveredCoun
 	state := &a.blocks[mediaChunk.BlockIndex]
 	chunkSize := a.layout.ShardSize
 	receivedCount := state.received.Len()
-	if receivedCount == block.DataCount || state.received.Contains(mediaChunk.ShardIndex) {
+	// After setFrame, the blocks still lack shards, but body holds the frame's Data.
+	if a.isComplete() || receivedCount == block.DataCount || state.received.Contains(mediaChunk.ShardIndex) {
 		return false, 0
 	}
 	state.received.Add(mediaChunk.ShardIndex)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -69,6 +70,45 @@ func TestAnyShardsInAnyOrderRestoreABundle(t *testing.T) {
 			t.Fatalf("bundle %d with the shards %v: received %d of %d frames", number, indexes, receivedCount, len(sent))
 		}
 		peer.sendShards(bundle, indexes...)
+	}
+}
+
+// After a restart, a frame can arrive in several bundles and as chunks, and a continuation salvages it once more.
+func TestAnyMixOfBundlesChunksAndContinuationsKeepsFramesIntact(t *testing.T) {
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		peer, frames, receivedCount := newTestPeer(Config{AllTracks: true}), make([]*media.Frame, 4), 0
+		peer.sendFrames(60)
+		peer.receiver.config.Playout.OnFrame = func(_ time.Time, frame *media.Frame) {
+			if !bytes.Equal(frame.Data, frames[receivedCount].Data) {
+				t.Fatalf("seed %d: frame %d differs from the one that was sent", seed, frame.Position)
+			}
+			receivedCount++
+		}
+		steps := []func(){}
+		for index := range frames {
+			frame := newFrame(media.Position(61+index), 1+random.IntN(6000))
+			for offset := range frame.Data {
+				frame.Data[offset] = byte(random.Uint32())
+			}
+			frames[index] = frame
+			for _, payload := range slices.Concat(chunk.GetChunks(frame), chunk.GetParity(frame)) {
+				steps = append(steps, func() { peer.sendPackets(chunk.TypeChunk, payload) })
+			}
+			steps = append(steps, func() { peer.receiver.AppendContinuation(peer.now, nil) })
+		}
+		for first := range frames {
+			bundle := newTestBundle(uint16(first), frames[first:]...)
+			for index := range bundle.shards {
+				steps = append(steps, func() { peer.sendShards(bundle, index) })
+			}
+		}
+		for _, index := range random.Perm(len(steps)) {
+			steps[index]()
+		}
+		if receivedCount != len(frames) {
+			t.Fatalf("seed %d: received %d of %d frames", seed, receivedCount, len(frames))
+		}
 	}
 }
 
