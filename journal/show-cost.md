@@ -113,6 +113,60 @@ Twice the viewers would be 918. The first three rows, 404, are the floor. No oth
 - The first profiles came from a build with cgo, in which the timer slack fails. That doubled the wake-ups, and looked like a regression of 10%.
 - I expected the links' cost to follow their sends. It follows the wake-ups and the frames.
 
+## A second attempt
+**It gained 3% of the relays' CPU time, and the goal stays missed.** The machine is the Xeon. The pairs have two relays, one origin, 18 shows and 240 viewers each, and share four cores.
+
+### The profile
+The scenario at `cores8` without its fault, 20 s, before these changes: 5 relays, an origin, 40 shows and 584 viewers. One run, in µs per viewer-second. Other work shared its cores, so its figures exceed those of the table above.
+
+| | Relays | Origin |
+|---|---|---|
+| The shards' polls, with encryption and the sends of a full buffer | 380 | 90 |
+| The shards' datagrams: feedback, checks and hosts' RTP | 87 | 84 |
+| The rest of a step, with handshakes | 60 | 7 |
+| The last send of each step | 89 | 17 |
+| The shards' reads and waits | 79 | 42 |
+| The links to parents, with their reads, decryption, allocation and caches | 146 | |
+| The scheduler and the monitor thread | 82 | 12 |
+| Marking for garbage collection | 35 | 11 |
+| Collapses, which are 6 from the 45th second on | 21 | |
+| The feeds' tick | 12 | 7 |
+| Gossip, stores, RPC and all else | 116 | 23 |
+| **Total** | **1,107** | **293** |
+
+By their own time, AES-GCM takes 114, the kernel's zeroing of pages 40 and `memmove` 33. No other function exceeds 20, which is 1.4%. Twice 909628e needs 23% less on the Xeon, and 32% on the EPYC.
+
+### Each change alone
+A counter in `ReadBatch` showed why the three shards of a relay with 120 viewers step: 186 times a second on the long grid, 55 to 100 for first keyframes and shallow buffers, 55 for STUN,
+43 to poll the urgent socket, and 110 for frames that the links had received just after a shard's step.
+
+| Change | Without | With | Kept |
+|---|---|---|---|
+| With one processor, a shard yields to the links of its tick | 522 and 450 steps a second; 961 µs | 412 and 368; 942 µs | Yes. Another pair, on full cores, had 1,358 and 1,354. |
+| The urgent socket is polled after six reads instead of two | 455 and 351 steps a second; 1,038 µs | 419 and 327; 1,036 µs | Yes, for the steps. A handshake also waits less. |
+| A bundle prefetches 1 KiB of each frame, and a frame has 192 bytes instead of 200, so that one cache line has its main fields | Encryption, pacing and prefetching: 293 µs | 275 µs | Yes. The totals were equal: 1,111 µs. |
+| **All three,** the relays in three pairs | 1,187; 1,127; 1,178 | 1,133; 1,099; 1,143 | First frame p99: 405, 387 and 388 ms became 388, 386 and 385. Delay p50: 937, 948 and 933 became 936, 933 and 933. |
+| One shard instead of three, with the prefetch | 1,092 | 1,051 | No: a herd needs the cores. That bounds shared timers and sockets at about 3%. |
+
+The origin took 394, 397 and 462 µs without those three, and 459, 393 and 451 with them. It has two levels with either build.
+I suspected shards with a link but no host, whose timers are off the long grid. With all hosts on one shard, it took 379, 441 and 401 µs, and with all timers on the long grid 384, 406 and 395.
+The totals were equal, so that was not kept.
+
+### What stands in the way
+Each of these was sized from the profile, and not built.
+
+| Option | Estimate | Why not |
+|---|---|---|
+| No gossip, store links or RPC at all | 6%, and their wake-ups | Their largest part, sending gossip, is 0.6%. Their intervals set how fast faults are detected. |
+| Half as many collections | 2% | 16 MiB more headroom in both processes is 1.1 MiB per small show, and 0.4 are left. |
+| Frames from slabs, or without zeroing | 2% | The first write misses the CPU's caches either way. A stalled show would also keep slabs that it shares with others. |
+| Links that send every 64 ms or more, as bundles do | 3% | A link already sends all shows together, once for each tick. 13 ms of live delay are left. |
+| Transport-cc every 100 ms, from an encoder of our own | 1.5% | A host's rate control would react later. |
+| Fewer hops | 2% | The relays pulled about 96 copies where 80 to 86 are needed. Relays spend 0.4% on their children, so nearly all copies come from the origin. |
+
+Together they are 16%. The rest is cache misses: a relay runs for a tenth of the time, and reads each show's and viewer's state once in 16 to 160 ms.
+So the ratio depends on the viewers per process, of which this scenario has 120.
+
 ## A relay without a show
 Each serving relay counted every origin's live routes by a scan of the table, every 10 s. The table now keeps those counts.
 
@@ -123,4 +177,15 @@ Three relays without a show, in two regions with thin shows, over 30 s. Both siz
 | 200 | 1.16, 1.15, 1.06 | 2,510, 2,533, 2,538 | 47, 48, 47 |
 | 4,000 | 1.39, 1.26, 1.27 | 2,519, 2,520, 2,515 | 54, 53, 52 |
 
-That is 20, 10 and 20% more CPU time, so the limit of 20% holds without a margin. The relays of the larger run shared their cores with 4,000 publishers and their origins, which may explain it. It was not profiled.
+That is 20, 10 and 20% more CPU time. But the smaller run had 4 cores and so 4 shards on each relay. The larger had 12 cores and 6 shards, beside 4,000 publishers and their origins.
+
+**The routes are not the cause.** On the Xeon, three deployments with 200 publishers ran at the same time on the same four cores, and the origins of two published further routes without media. One run of 28 s, with each idle relay:
+
+| Routes | Share of a core, % | Peak resident, MiB |
+|---|---|---|
+| 200 | 1.32, 1.51, 1.53 | 53 to 54 |
+| 4,000 | 1.50, 1.57, 1.62 | 56 to 63 |
+| 40,000 | 1.40, 1.46 | 133, 154 |
+
+The medians differ by +4 and -5%, which is less than the relays of one deployment do. Which of the other differences caused the 20% is not known. One cost does follow the shows: a link, with a packet a second each way,
+to each origin of another region that has 32 of them.
