@@ -167,7 +167,12 @@ The faster relay admits more joins, so its generator lags more. With one cluster
 |---|---|---|---|
 | Side by side at 1,250, as above: 0.3.1, and this release | 656, 932 | 39, 75 | 1.1, 20.6 |
 | Alone: this release, 0.3.1, this release | 1,019, 688, 971 | 4, 2, 3.5 | 0, 0, 0 |
+| The same later, with pauses of up to 112 ms, three alternating rounds: 0.3.1 | 746, 689, 652 | Under 20 | 0, 0, 0 |
+| This release in those rounds: **1.34, 1.42 and 1.44 times** | 1,002, 975, 939 | Under 20 | 0, 0, 0 |
 | Alone with a tenth of the core: this release, 0.3.1 | 73, 67 | 2, 2 | 7.9, 10.0 |
+
+With a whole core and 2,300 offered, the three other cores did not suffice for the generator, and all six runs were `invalid`. This release then did worse: 1,604, 882 and 1,552 joins/s against 1,695, 1,264 and 1,661,
+with 20 to 29% impaired against 0 to 9. We take that for the same effect, but have no valid run at that rate.
 
 `TestFleetPlaysThroughJoinFlood` checks the same in virtual time, where half of the taps are served and no second was impaired in 30 runs.
 

@@ -63,5 +63,8 @@ All but the fourth together saved 22 of 185 sends around a switch of networks. T
 **Huge pages** cost 99 µs per resume and 6 to 11 µs per join in the profiles, and paused threads during the herd. A collapse now waits while new sessions take over a tenth of the CPU time, or the memory grows by over an eighth in an interval.
 It stops between two ranges when either begins. That moves the work to a later, steady interval and does not remove it.
 
+With both changes, three alternating herds of 600 on 4 cores of a busy Xeon cost 984, 799 and 777 µs per resume, against 821, 318 and 1,064 for 0.3.1. The second pair is `invalid`, and the first new run had 12% steal time.
+That shows no gain, and **the goal is still missed.** The survivors' whole CPU time in the 4 s from the crash was 0.89, 0.96 and 0.85 times that of 0.3.1.
+
 **What stands in the way.** Even without any extra send, a resume would keep its 120 datagrams of backlog, its handshake, its checks and tickets, the store and gossip. No option above removes more than a tenth
 of the sends without a cost on some link. The figure is also a difference from steady playback, which bundles made cheaper.
