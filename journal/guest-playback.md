@@ -40,9 +40,8 @@ cap, the allocator raises that guest's need by half. Time for which the host's p
 
 Single runs vary too much to rank the last three versions by freezes. The last one raised the guests' pictures on 5 Mbit/s from about two to nearly four.
 
-- **Wrong guess:** that the host's sender knows the link. Its estimate is the lower of a measured capacity and a rate limit. If the first keyframe leaves no sample, the limit
-  recovers toward the initial 10 Mbit/s within 8 s, on a link of 2. The allocator and the host's own choice of rendition then overshoot, and that is the remaining gap. It needs
-  a probe in the sender, or a capacity from the throughput during a queue.
+- **Wrong guess:** that the host's sender knows the link. Its estimate returned to the initial 10 Mbit/s within 8 s, on a link of 2, and the allocator and the host's rendition overshot.
+  The trace fits a queue of the guests that passed for a longer route, which restored the estimate from before that queue. Only a measured estimate is restored now. The table is from before that.
 - **Wrong guess:** that bytes by arrival time give a bitrate. A join's backlog made a 2 Mbit/s host look like 2.8, which stopped the guests' pictures in their third second.
 - Sound alone began 200 ms before live, so a joiner heard a guest only after the host's delay: 0.8 to 1.2 s, and 2 s with that deadline. With a backlog it takes 0.2 to 0.5 s.
 

@@ -60,3 +60,26 @@ func TestHiddenQueueRequiresRegularReports(t *testing.T) {
 		}
 	}
 }
+
+// Other flows that start with the sender hold a constant queue, which passes for a longer route.
+func TestRouteChangeDoesNotRestoreTheInitialCapacity(t *testing.T) {
+	const packetSize, linkRate, queueDelay = 1250, 2 * megabit, 250 * time.Millisecond
+	const serializationTime = packetSize * time.Second / linkRate
+	estimator := NewEstimator(Path{RTT: 70 * time.Millisecond})
+	for index := range time.Duration(2 * fastTrainPackets) {
+		packet := Packet{SendTime: index * time.Millisecond, Size: packetSize, Backlogged: true}
+		estimator.RecordArrival(queueDelay, packet, index*serializationTime)
+	}
+	for sendTime := queueDelay; estimator.limit.routeChangeTime == 0; sendTime += 100 * time.Millisecond {
+		if sendTime > startDuration {
+			t.Fatalf("no route change in %v", startDuration)
+		}
+		now := sendTime + queueDelay
+		estimator.RecordArrival(now, Packet{SendTime: sendTime, Size: packetSize}, now)
+		estimator.RecordArrival(now, Packet{SendTime: sendTime, Size: packetSize, Backlogged: true}, now+serializationTime)
+		estimator.FinishReport(now)
+	}
+	if capacity := estimator.Capacity(); capacity > maxPacingGain*linkRate {
+		t.Errorf("Capacity = %.0f bytes per second, expected about %.0f", capacity, linkRate)
+	}
+}
