@@ -82,6 +82,24 @@ On links that we did not tune to, with 60 simulated viewers per link and a show 
 We first blamed large bursts, and shortened the late polls: 4 of 6 runs still failed. A trace showed a hinted timeout of 350 ms beside a wait of 465. A long hint at once, and no handshakes
 while playing viewers wait, gave 0 failures in 96 runs at 20%, but 3 in 24 at 18%, and one in a later run of the package. [Hints that end a long silence](bugs/unanswered-in-deep-overload.md#a-cycle-of-polls-longer-than-the-longest-timeout) removed that cause, and the quota is 20% again.
 
+### A relay with 60% or 30% of its CPU time
+Those quotas fell by a quarter too. At 0.16 cores, a relay with suspended viewers looks 90% idle, so it restored all renditions every 4 s, and each failed attempt suspended nearly everyone.
+These are repeated runs of `TestFleetPlaysThroughBrownout`, whose limit is 35% impaired seconds. Before bundles, five runs had 5 to 10%.
+
+| Variant | Runs | Impaired, %: median (range) |
+|---|---|---|
+| Bundles | 15 | 26 (13 to 53) |
+| Not kept: after a failed attempt, hold the renditions while 75% of the quota is used | 15 | 22 (10 to 32) |
+| Probe gradually in that state instead | 15 | 20 (14 to 25) |
+| **Also up to 30% more capacity at the onset, where hints and feedback displace video** | 25 | 15 (10 to 20) |
+
+At 30%, a relay stayed 300 to 500 ms late for 4 s before it suspended more viewers. `TestFleetKeepsTheSoundWith30PercentOfItsCPU` allows 6 s of damaged sound a minute, and 88 runs had 1.7 to 6.1.
+With a decrease after 1 s instead of 3, 18 runs had 1.4 to 4.9.
+
+### A full uplink
+The second highest load of `TestFleetFitsAFullUplink` without simulcast reached 1.17 in 62 runs, against a limit of 1.2, and one earlier run in 174 failed without a record. The first measurement of the link can be a fifth too high,
+because losses bring reports forward, and its correction takes 600 ms. Stopping the cap's growth in that time changed nothing: 1.07 to 1.14, against 1.08 to 1.14.
+
 ## Wrong guesses
 - We took bit 7 of the continuation for free, because the specification said that it is ignored. Released SDKs set it, and froze. The test of a rolling restart found that.
 - A pause was expected to add live delay. The SDK steers by its least delayed frames, so it added none, and used up the buffer instead.

@@ -66,9 +66,9 @@ func TestRouteChangeDoesNotRestoreTheInitialCapacity(t *testing.T) {
 	const packetSize, linkRate, queueDelay = 1250, 2 * megabit, 250 * time.Millisecond
 	const serializationTime = packetSize * time.Second / linkRate
 	estimator := NewEstimator(Path{RTT: 70 * time.Millisecond})
-	for index := range time.Duration(2 * fastTrainPackets) {
-		packet := Packet{SendTime: index * time.Millisecond, Size: packetSize, Backlogged: true}
-		estimator.RecordArrival(queueDelay, packet, index*serializationTime)
+	for index := range 2 * fastTrainPackets {
+		packet := Packet{SendTime: time.Duration(index) * time.Millisecond, Size: packetSize, Backlogged: true}
+		estimator.RecordArrival(queueDelay, packet, time.Duration(index)*serializationTime)
 	}
 	for sendTime := queueDelay; estimator.limit.routeChangeTime == 0; sendTime += 100 * time.Millisecond {
 		if sendTime > startDuration {

@@ -73,7 +73,8 @@ func (c *Controller) RecordHostSample(sample HostSample) {
 		c.cpu.throttleTime = c.updateTime
 	}
 	busyShare := c.busySeconds / (float64(len(c.samples)) * c.hostSampleSeconds)
-	c.cpu.quota.recordUsage(c.updateTime, sample.UsedCores, busyShare, isThrottled)
+	wasLate := c.updateTime.Sub(c.cpu.lateTime).Seconds() < c.hostSampleSeconds
+	c.cpu.quota.recordUsage(c.updateTime, sample.UsedCores, busyShare, isThrottled, wasLate)
 	c.cpu.isSlow = c.busySeconds-c.pauseSeconds > slowBusyRatio*sample.UsedCores*c.hostSampleSeconds
 	c.busySeconds, c.pauseSeconds, c.hostSampleSeconds = 0, 0, 0
 }
@@ -98,7 +99,7 @@ func (c *Controller) RecordSample(now time.Time, shardIndex int, sample *Sample)
 	c.mergeSamples(&total)
 	c.updateTime = now
 	c.hostSampleSeconds += total.Duration.Seconds()
-	c.cpu.update(now, &total)
+	c.cpu.update(now, &total, c.renditionHold.isActive(now))
 	c.uplink.update(now, &total, c.cpu.meanLoad, c.sendDropShare)
 	c.plan.Store(c.makePlan(now, &total))
 }

@@ -44,12 +44,17 @@ const (
 	saturatedLoadGain = 0.1
 	// usableShare of the load at saturation is the capacity. The rest clears the backlog, and each keyframe's.
 	usableShare = 0.85
+	// Hints and a backlog of feedback displace video at the onset of an overload. So while the mean load is still higher,
+	// the capacity is up to maxOnsetGain times the measured one.
+	maxOnsetGain = 1.3
 	// Video is suspended only beyond suspensionShare of that load.
 	suspensionShare = 0.9
 	// backlogClearingTime is the shortest time in which lower renditions need to clear a backlog that is not critical.
 	backlogClearingTime = 1200 * time.Millisecond
 	// If video is still late renditionDelay after a decrease, the capacity falls to persistentDecrease of the load.
+	// A suspension waits for no keyframe, so suspensionDelay applies beside one.
 	renditionDelay     = 3 * time.Second
+	suspensionDelay    = time.Second
 	persistentDecrease = 0.9
 
 	// The capacity grows after an episode, by slowProbeRate a second. Idle time raises
@@ -136,7 +141,8 @@ type cpuEstimator struct {
 	quota  quotaEstimator
 }
 
-func (e *cpuEstimator) update(now time.Time, total *Sample) {
+// update takes hasFailedRestoration, which is true if higher renditions have lately made video late again.
+func (e *cpuEstimator) update(now time.Time, total *Sample, hasFailedRestoration bool) {
 	e.severity = severityNone
 	weight := 1 - math.Exp(-float64(total.Duration)/float64(smoothingDuration))
 	e.meanLoad += weight * (total.carriedLoad() - e.meanLoad)
@@ -158,21 +164,26 @@ func (e *cpuEstimator) update(now time.Time, total *Sample) {
 	case e.lateness > 0:
 		e.lowerCapacity(now, total)
 	case now.Sub(e.lateTime) >= episodeGap:
-		e.raiseCapacity(now, total)
+		e.raiseCapacity(now, total, hasFailedRestoration && e.isNearQuota(now))
 	}
 }
 
-// raiseCapacity probes, and replaces an estimate that later measurements contradict.
-func (e *cpuEstimator) raiseCapacity(now time.Time, total *Sample) {
-	e.capacity = growCapacity(e.capacity, e.chooseProbeRate(now, total), max(total.Duration-total.Pause, 0))
+// raiseCapacity probes, and replaces an estimate that later measurements contradict. With isGradual, idle time only ends
+// the suspensions, and higher renditions follow the probe.
+func (e *cpuEstimator) raiseCapacity(now time.Time, total *Sample, isGradual bool) {
+	probeRate, restoredLoad := e.chooseProbeRate(now, total), total.demand
+	if isGradual {
+		probeRate, restoredLoad = min(probeRate, throttledProbeRate), total.unsuspendedLoad
+	}
+	e.capacity = growCapacity(e.capacity, probeRate, max(total.Duration-total.Pause, 0))
 	if e.capacity == 0 {
 		return
 	}
 	if now.Sub(e.lateTime) >= renditionDelay {
 		e.capacity = max(e.capacity, usableShare*e.meanLoad) // meanLoad has caused no late video.
 	}
-	if e.hasSpareCPU(now) && !e.quota.isExhausted(now) {
-		e.capacity = max(e.capacity, float64(total.demand))
+	if e.hasSpareCPU(now) && (isGradual || !e.quota.isExhausted(now)) {
+		e.capacity = max(e.capacity, float64(restoredLoad))
 	}
 }
 
@@ -236,6 +247,13 @@ func (e *cpuEstimator) isNearLimit(now time.Time) bool {
 		(now.Sub(e.throttleTime) < throttleMemory || e.meanBusyShare > batchingBusyShare)
 }
 
+// isNearQuota reports whether a relay uses most of a quota that has lately throttled it. Its shards may still be idle
+// for nine tenths of the time, because the quota is that small a share of a core.
+func (e *cpuEstimator) isNearQuota(now time.Time) bool {
+	return now.Sub(e.quota.heavyUsageTime) < heavyUsageMemory &&
+		min(now.Sub(e.throttleWaitTime), now.Sub(e.sustainedTime)) < heavyUsageMemory
+}
+
 func (e *cpuEstimator) lowerCapacity(now time.Time, total *Sample) {
 	if now.Sub(e.lateTime)-total.Duration > episodeGap {
 		e.episodeStartTime, e.decreaseTime, e.maxEpisodeCapacity = now, now, cmp.Or(e.capacity, maxCapacity)
@@ -244,7 +262,11 @@ func (e *cpuEstimator) lowerCapacity(now time.Time, total *Sample) {
 	if total.getUnsettledShare() > herdShare && now.Sub(e.episodeStartTime) < herdDuration {
 		return
 	}
-	if now.Sub(e.decreaseTime) >= renditionDelay && e.capacity > 0 {
+	delay := renditionDelay
+	if total.suspendedCount > 0 {
+		delay = suspensionDelay
+	}
+	if now.Sub(e.decreaseTime) >= delay && e.capacity > 0 {
 		e.decreaseTime = now
 		e.maxEpisodeCapacity = persistentDecrease * min(e.capacity, float64(total.unsuspendedLoad))
 	}
@@ -256,6 +278,9 @@ func (e *cpuEstimator) lowerCapacity(now time.Time, total *Sample) {
 		minCapacity = max(minCapacity, min((1-decrease)*float64(total.unsuspendedLoad), e.maxEpisodeCapacity))
 	}
 	e.capacity = max(min(usableShare*e.saturatedLoad, e.maxEpisodeCapacity), minCapacity)
+	if e.lateness < maxLateness {
+		e.capacity = max(e.capacity, min(usableShare*e.meanLoad, maxOnsetGain*e.capacity, e.maxEpisodeCapacity))
+	}
 	e.severity = severityLate
 	if e.lateness >= criticalThreshold || now.Sub(e.episodeStartTime) >= renditionDelay {
 		e.severity = severityCritical

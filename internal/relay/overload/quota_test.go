@@ -56,3 +56,21 @@ func TestRaisedQuotaRestoresAllViewers(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleTimeNearAQuotaOnlyEndsSuspensionsAfterAFailedRestoration(t *testing.T) {
+	for _, test := range []struct {
+		hasFailedRestoration bool
+		usedCores            float64
+		expectsRestoration   bool
+	}{{false, 0.8 * testQuotaCores, true}, {true, 0.8 * testQuotaCores, false}, {true, 0.6 * testQuotaCores, true}} {
+		now := time.Unix(1_800_000_000, 0)
+		estimator := cpuEstimator{capacity: 30e6, sustainedTime: now, quota: quotaEstimator{cores: testQuotaCores}}
+		now = now.Add(spareDuration)
+		estimator.quota.recordUsage(now, test.usedCores, 0.1, false, false)
+		total := Sample{Duration: sampleInterval, census: census{viewerCount: 36, demand: 70e6, unsuspendedLoad: 45e6}}
+		estimator.update(now, &total, test.hasFailedRestoration)
+		if capacity := estimator.capacity; capacity < 45e6 || (capacity >= 70e6) != test.expectsRestoration {
+			t.Errorf("%+v: capacity = %.0f, with %d unsuspended and a demand of %d", test, capacity, total.unsuspendedLoad, total.demand)
+		}
+	}
+}
