@@ -143,6 +143,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [joins-during-faults](joins-during-faults.md): passes that name a dead relay, and redirects to a slow one
 - [crash-herd](crash-herd.md): a herd that moves twice
 - [upgrade](upgrade.md): from 0.1.0 to today under load, and a rollback
+- [peers](peers.md): a fair comparison with SRS, MediaMTX and LiveKit
 - [results](results.md): every scenario run at full scale
 - [tests-without-fixes](tests-without-fixes.md): which regression tests fail without their fix
 
