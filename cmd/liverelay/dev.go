@@ -10,11 +10,12 @@ import (
 
 type devCommand struct {
 	StateDirectory string `name:"state-dir" placeholder:"DIR" help:"Directory for keys, logs, data and cluster.json. Default: a temporary directory, removed at exit."`
+	WebhookURL     string `name:"webhook-url" placeholder:"URL" help:"Receiver of webhooks, which are signed with webhook.secret in the state directory."`
 }
 
 func (c *devCommand) Run(ctx context.Context) (err error) {
 	options := dev.Options{
-		StateDirectory: c.StateDirectory, Output: os.Stdout,
+		StateDirectory: c.StateDirectory, WebhookURL: c.WebhookURL, Output: os.Stdout,
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
 	}
 	if options.Executable, err = os.Executable(); err != nil {

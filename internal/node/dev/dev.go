@@ -24,10 +24,11 @@ const (
 	tokenLifetime = 30 * 24 * time.Hour
 )
 
-// Options configures Run. Every field is required.
+// Options configures Run. Every field but WebhookURL is required.
 type Options struct {
 	Executable     string
 	StateDirectory string
+	WebhookURL     string
 	Output         io.Writer
 	Logger         *slog.Logger
 }
@@ -84,7 +85,7 @@ func (e *environment) start(ctx context.Context, tasks *sync.WaitGroup) error {
 	startContext, cancel := context.WithTimeout(startContext, startTimeout)
 	defer cancel()
 	// A script that waits for cluster.json must not read the file of a killed run.
-	if err := errors.Join(e.removeClusterFile(), e.initializeShow(&e.demo, "demo"), e.initializeShow(&e.live, "live")); err != nil {
+	if err := errors.Join(e.removeClusterFile(), e.configureBackend(), e.initializeShow(&e.demo, "demo"), e.initializeShow(&e.live, "live")); err != nil {
 		return err
 	}
 	if err := e.cluster.Start(startContext); err != nil {

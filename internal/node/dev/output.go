@@ -13,6 +13,7 @@ import (
 // ClusterFile is the content of cluster.json.
 type ClusterFile struct {
 	GatewayURL string      `json:"gateway_url"`
+	AdminURL   string      `json:"admin_url"`
 	PlayerURL  string      `json:"player_url"`
 	StatusURL  string      `json:"status_url"`
 	RTMPURL    string      `json:"rtmp_url,omitempty"`
@@ -33,7 +34,7 @@ type NodeEntry struct {
 func (e *environment) describeCluster() ClusterFile {
 	file := ClusterFile{
 		GatewayURL: e.cluster.GetGatewayURL(), PlayerURL: e.demo.playerURL, StatusURL: e.statusURL, RTMPURL: e.rtmpURL,
-		EgressURL: e.getEgressURL(),
+		EgressURL: e.getEgressURL(), AdminURL: e.getGateway().GetAdminURL(),
 	}
 	for _, node := range e.cluster.Nodes {
 		file.Nodes = append(file.Nodes, NodeEntry{node.Name, node.Role, node.GetPID(), node.GetAdminURL(), node.IsRunning(), node.Config.Relay.Listen.Port()})
