@@ -3,6 +3,7 @@ package recorder
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -29,6 +30,7 @@ type fleet struct {
 	stream         *media.Stream
 	publishers     sync.WaitGroup
 	isRegistryDown atomic.Bool
+	cues           map[string]time.Duration // Those of the next generation.
 
 	mutex     sync.Mutex
 	shows     []Show
@@ -103,7 +105,7 @@ func (f *fleet) startPair() (primary, standby *server) {
 func (f *fleet) publish(duration time.Duration) { f.publishWithSetting(duration, true) }
 
 func (f *fleet) publishWithSetting(duration time.Duration, hasRecord bool) {
-	frames := egresstest.Generation{StartTime: time.Now(), Duration: duration, Sources: []source.Source{egresstest.NewSynthetic(f, 150)}}.BuildFrames()
+	frames := egresstest.Generation{StartTime: time.Now(), Duration: duration, Sources: []source.Source{egresstest.NewSynthetic(f, 150)}, Cues: f.cues}.BuildFrames()
 	f.update(func() {
 		if f.shows = []Show{{Name: "show", Generation: frames[0].Generation, HasRecord: hasRecord}}; hasRecord {
 			f.frames = append(f.frames, frames...)
@@ -146,6 +148,30 @@ func TestOnlyThePrimaryUploads(t *testing.T) {
 		}
 		if size := primary.queue.getSize() + standby.queue.getSize(); size != 0 {
 			f.Errorf("the queues have %d bytes", size)
+		}
+	})
+}
+
+func TestClipIsCompleteSoonAfterItsLastCue(t *testing.T) {
+	runFleet(t, func(f *fleet) {
+		f.cues = map[string]time.Duration{}
+		const cueCount, cueInterval = 16, 8250 * time.Millisecond // The cues cover all phases of a window.
+		for index := 1; index <= cueCount; index++ {
+			f.cues[fmt.Sprint("sale-", index)] = time.Duration(index) * cueInterval
+		}
+		startTime := time.Now()
+		_, standby := f.startPair()
+		f.publish((cueCount + 1) * cueInterval)
+		for index := 1; index <= cueCount; index++ {
+			id := fmt.Sprint("sale-", index)
+			time.Sleep(time.Until(startTime.Add(f.cues[id] + 2500*time.Millisecond)))
+			if bounds, err := egresstest.LoadTimeline(f, f.catalog, "show").ResolveRange("", id); err != nil || !bounds.IsComplete {
+				f.Errorf("range up to %s = %+v, expected a complete one: %v", id, bounds, err)
+			}
+		}
+		description := f.requireCompleteRecording()
+		if count := f.objects.SegmentPutCount.Load(); count > 36+cueCount || testutil.ToFloat64(standby.metrics.uploadedBytes) > 0 || len(description.Gaps) > 0 {
+			f.Errorf("%d uploads for 36 windows and %d cues; gaps: %v", count, cueCount, description.Gaps)
 		}
 	})
 }

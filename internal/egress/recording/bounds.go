@@ -15,6 +15,9 @@ import (
 // lower frame rate.
 const cueTail = 250 * sample.Millisecond
 
+// CueMargin is how far beyond a cue the recording must reach to complete a range that ends at it.
+const CueMargin = cueTail + uploadSkew
+
 var (
 	// ErrUnknownCue is the error for a bound that is neither a cue of the recording nor a time.
 	ErrUnknownCue = errors.New("expected the ID of a cue in the recording, or a time such as 2027-01-08T12:30:00Z")
