@@ -1,12 +1,7 @@
 package e2e
 
 import (
-	"encoding/json"
-	"errors"
-	"net"
 	"net/http"
-	"os/exec"
-	"path/filepath"
 	"testing"
 
 	"github.com/liverelay/liverelay/internal/access/auth"
@@ -15,41 +10,19 @@ import (
 	"github.com/liverelay/liverelay/internal/node/localcluster"
 )
 
-// startExampleBackend returns the URL at which examples/backend answers for the show.
-func (c sdkCluster) startExampleBackend() string {
-	program := filepath.Join(c.t.TempDir(), "backend")
-	requireNoError(c.t, exec.CommandContext(c.t.Context(), "go", "build", "-o", program, "../examples/backend").Run())
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(c.t, err)
-	requireNoError(c.t, listener.Close())
-	startProcess(c.t, program, listener.Addr().String(), c.GetGatewayURL(), c.Keys.GetTokenKeyPath())
-	return "http://" + listener.Addr().String() + "/shows/" + sdkShow + "/watch"
-}
-
 // TestFirstFrameTakesOneRoundTrip needs no clock: the socket sends one flight, and nothing after it.
 func TestFirstFrameTakesOneRoundTrip(t *testing.T) {
 	t.Parallel()
 	cluster := startSDKCluster(t, nil)
-	url := cluster.startExampleBackend()
 	cluster.newViewer("relay-1").playFrames(false) // The relay now has the show.
-	var answer struct{ Token, Pass string }
-	waitUntil(t, func() error {
-		response, err := http.Post(url, "", nil)
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		requireNoError(t, json.NewDecoder(response.Body).Decode(&answer))
-		if answer.Pass == "" {
-			return errors.New("the backend got no pass in time")
-		}
-		return nil
-	})
-	pass, err := control.ParsePassDocument([]byte(answer.Pass))
+	token, err := cluster.Signer.SignToken(auth.Claims{Show: sdkShow, Role: auth.RoleViewer, IP: "127.0.0.1"})
+	requireNoError(t, err)
+	_, document := requireResponse(t, http.StatusOK, "POST", cluster.GetGatewayURL()+"/v1/shows/"+sdkShow+"/passes", token, "")
+	pass, err := control.ParsePassDocument([]byte(document))
 	requireNoError(t, err)
 	pass.Relays = nil
 	v := cluster.newViewer("relay-1", func(config *viewer.Config) {
-		config.Token = answer.Token
+		config.Token = token
 		config.Pass = pass
 	})
 	v.sendFlight()

@@ -65,6 +65,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [gateway-failover](gateway-failover.md): how publishers and browsers leave a dead region
 - [phone-publisher](phone-publisher.md): the SDK's publisher, its rate control, and the timeouts of all publishers
 - [guests](guests.md): linked shows, their limit without the registry, and access when a name is reused
+- [example-shop](example-shop.md): the shop's design, and the time from a sale to its clip
 - [guest-playback](guest-playback.md): guests in the SDK, the conversation's buffer, and one link for five sessions
 - [tiles](tiles.md): renditions by an element's size, and viewers that do not count
 - [browser-recovery](browser-recovery.md): silence detection and deferred answers

@@ -102,7 +102,7 @@ func selectTests(tests []test, namePattern string) ([]test, error) {
 // buildPrograms builds before any test starts, because a test's namespace cannot download modules.
 func buildPrograms(ctx context.Context, directory string, releaseCommits []string) error {
 	for _, arguments := range [][]string{
-		{"build", "-o", directory, "./cmd/..."},
+		{"build", "-o", directory, "./cmd/...", "./examples/shop"}, // Its test builds it again, without a network.
 		{"test", "-c", "-o", filepath.Join(directory, testBinaryName), "./" + packageDirectory},
 	} {
 		if output, err := exec.CommandContext(ctx, "go", arguments...).CombinedOutput(); err != nil {
