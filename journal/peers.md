@@ -35,7 +35,7 @@ The study's SRS froze with 200 viewers. This one carries them on 0.76 cores. Eit
 
 Each run starts new servers in a network namespace that has only loopback. STUN, the discovery of external addresses and update checks are off.
 Two runs were side by side, each with three cores for its generator. Those with 25 viewers had one such core, and those with 200 ran one at a time.
-liverelay was built without cgo, at 80b3042c for 25 viewers, bee80479 for 200, and b1ec82c5 for the rest. An earlier round of 29 runs shared its cores with other work, and was discarded.
+liverelay was built without cgo, at 80b3042c for 25 viewers, bee80479 for 200, and b1ec82c5 for the rest. An earlier round of 30 runs shared its cores with other work, and was discarded.
 
 MediaMTX and LiveKit were not run with 200 viewers in the final round: they need 0.6 cores for 100. MediaMTX 1.17.1 is conda-forge's build, and not the newest release.
 In the small shows, viewers draw their show at random, and liverelay has two hops where the peers have one. Loopback charges the receive path to the sender, so a network card may change the ratios.
