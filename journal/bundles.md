@@ -94,7 +94,8 @@ These are repeated runs of `TestFleetPlaysThroughBrownout`, whose limit is 35% i
 | **Also up to 30% more capacity at the onset, where hints and feedback displace video** | 25 | 15 (10 to 20) |
 
 At 30%, a relay stayed 300 to 500 ms late for 4 s before it suspended more viewers. `TestFleetKeepsTheSoundWith30PercentOfItsCPU` allows 6 s of damaged sound a minute, and 88 runs had 1.7 to 6.1.
-With a decrease after 1 s instead of 3, 18 runs had 1.4 to 4.9.
+With a decrease after 1 s instead of 3, 34 runs had 1.4 to 5.8. Chunks for the viewers under a suspension limit, whose audio then has its own queue, gave 1.5 to 3.1 in 33 runs, and 5.6 in one.
+Suspending a further tenth gave 1.8 to 2.9 in 21 runs, and more impaired seconds. It is not kept.
 
 ### A full uplink
 The second highest load of `TestFleetFitsAFullUplink` without simulcast reached 1.17 in 62 runs, against a limit of 1.2, and one earlier run in 174 failed without a record. The first measurement of the link can be a fifth too high,

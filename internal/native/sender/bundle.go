@@ -85,6 +85,7 @@ func (s *Sender) canUseBundles(now time.Duration) bool {
 	switch {
 	case !s.bundles.isAccepted, s.queues[kindVideo].transfers.Len() >= chunk.MaxOpenBundles:
 	case s.hasShortDelay(), s.firstFlight != firstFlightNone, s.degradation.isVideoSuspended, s.path.NeedsSmallBursts(now):
+	case s.degradation.limits.SuspensionBitrate != 0: // The relay is so late that audio must not wait behind video.
 	case now < s.lowBufferEndTime && s.path.RTT() > maxLongPauseRTT:
 	default:
 		audio := s.config.Stream.GetLatest(media.AudioTrack)
