@@ -101,6 +101,11 @@ Suspending a further tenth gave 1.8 to 2.9 in 21 runs, and more impaired seconds
 The second highest load of `TestFleetFitsAFullUplink` without simulcast reached 1.17 in 62 runs, against a limit of 1.2, and one earlier run in 174 failed without a record. The first measurement of the link can be a fifth too high,
 because losses bring reports forward, and its correction takes 600 ms. Stopping the cap's growth in that time changed nothing: 1.07 to 1.14, against 1.08 to 1.14.
 
+## A corrupt frame
+Runs of `fast-start`, `crash-herd` and `slow-relays` each rendered one or two corrupt frames. The record of one showed a restart just as the frame arrived. A frame that a bundle completes keeps its data without the
+chunks' header, and its blocks count as incomplete. While it waited behind a hole, a chunk from a restart or from a continuation's salvage overwrote that data, or made the parity's recovery panic.
+The tests had mixed both formats only for missing chunks. `TestAnyMixOfBundlesChunksAndContinuationsKeepsFramesIntact` now shuffles all of them. Six runs at `cores32` with the fix, on saturated cores, had no corrupt frame.
+
 ## Wrong guesses
 - We took bit 7 of the continuation for free, because the specification said that it is ignored. Released SDKs set it, and froze. The test of a rolling restart found that.
 - A pause was expected to add live delay. The SDK steers by its least delayed frames, so it added none, and used up the buffer instead.

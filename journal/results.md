@@ -742,4 +742,5 @@ With the meter and the bundles of frames, one run each. All but big-night ran in
 | gray-failures, 1045 | **fail** | 0.0 | All printed criteria pass. The reason was not kept. |
 
 slow-relays then ran shrunk sixfold on 4 cores, with seed 1044. It had 0.85 and 2.1% impaired seconds with the meter alone, 2.2 to 3.8% in four runs with one or both of the later changes to links and suspects,
-and 1.8% with the meter disabled, at 5% steal time. Every build had the bundles. The slow relays do measure a delay. **The cause of the failure is not known.**
+and 1.8% with the meter disabled, at 5% steal time. Every build had the bundles. The slow relays do measure a delay, but the cause was [their last viewers](slow-machines.md#the-last-viewers-of-a-slow-relay).
+gray-failures probably failed by [a corrupt frame](bundles.md#a-corrupt-frame), which no criterion shows. region-loss passed on 32 cores at 1.8% steal time, with a recovery p95 of 968 ms: dead nodes give the meter no sample.

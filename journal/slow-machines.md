@@ -30,9 +30,30 @@ changed with each join, and moved the trees with it. Two pauses never count, or 
 | Used by placement | 548 | 582 | 0.33, 0.38 |
 | A slow relay also moves a fifth of its playing viewers each second | 550 | 575 | 0.28, 0.39 |
 
-- **Moving the playing viewers gained nothing,** so it is not built. Their buffers cover the pauses, and a relay that also lacks throughput already sheds viewers. The trial set `share` in `shedViewers` to `maxLeavingShare`.
+- **Moving the playing viewers gained nothing** in those runs. Their buffers covered the pauses, and a relay that also lacks throughput sheds viewers, [but not its last ones](#the-last-viewers-of-a-slow-relay). The trial set `share` in `shedViewers` to `maxLeavingShare`.
 - **We guessed an onset of 1 s, and it took 2.** The long window needed a fourth pause, and gossip from a paused relay is slow. There is now a second window of 1 s, and the relay tells the gateways directly.
 - **We guessed that a half-life of 5 s was enough.** Relays returned after 7 to 15 s, and got 14 to 222 taps before they were slow again. Avoiding a healthy relay costs almost nothing while others have room, so it is now 15 s.
+
+## The last viewers of a slow relay
+`slow-relays.toml` later failed with 1.75% impaired seconds, and with 0.32% stranded viewers in another run. We suspected the bundles and the delay meter. The records of shrunk runs showed an older cause:
+
+- Most of a slow relay's viewers left within 2 s. The last 5 to 9 stayed for 10 to 20 s, with a picture that was up to 6 s old. The same stranded 4 of 547 in `gray-failures.toml`.
+- Below 16 viewers a relay measures no capacity, so it moved nobody. Yet it used its whole quota of 15 to 22 ms a second, and paused for about 400 ms at a time.
+- Its hints of 1.5 s kept the viewers from leaving by themselves, and the few frames from detecting a stall.
+
+A relay that is slow for its region, has fewer than 16 viewers and pauses for 200 ms now suggests a move to all of them. The moves need open targets.
+**Our first version moved any number of viewers, and also after a wait.** At the onset of a quota on all relays, one can look slow beside the others' older reports. The median damage in
+`TestFleetKeepsTheSoundWith30PercentOfItsCPU` then rose from 3.8 to 4.6 s a minute, and 3 of 30 runs failed.
+We did not try a lower limit than 16 viewers: it would also degrade the viewers of relays that no move or degradation can help.
+
+| Impaired seconds, % | 909628e | Before | First version | Final version |
+|---|---|---|---|---|
+| Shrunk sixfold, on 4 cores | 10.2 | 0.85 to 3.8 in 8 runs, median 2.2 | 0.90, 0.70; and 5.6 beside a compiler, with a late generator | 0.61 |
+| Shrunk 4.5-fold, with a late generator | | 17 | 9.6 | |
+| `cores32` on 16 cores, beside another scenario | | 1.75, 1.4 | 10.7, 2.3, 4.7, all with a late generator | |
+| `cores32` | | 0.82, with 0.32% stranded | 0.57, with none stranded | Not run |
+
+The first version also passed `gray-failures.toml` at `cores32`.
 
 ## Hedges
 | Decision | Reason |

@@ -83,6 +83,12 @@ func (b *Balancer) PlaceViewer(show string, seed uint64) (target control.Relay, 
 	return control.Relay{}, false
 }
 
+// IsSelfSlow reports whether the local relay's lag is far above that of its region.
+func (b *Balancer) IsSelfSlow() bool {
+	self := b.placer.loadView().findRelay(b.self)
+	return self != nil && self.IsSlow
+}
+
 // CanDeferPlacement reports whether the relay may admit a viewer now, and call PlaceViewer after DeferralTime. That
 // keeps a redirect's round trip out of the first frame. A small region redirects only from an overloaded relay.
 func (b *Balancer) CanDeferPlacement() bool {

@@ -12,8 +12,8 @@ import (
 const (
 	// minUpdateInterval is a little under the shards' maintenance interval, so that one of them updates in each.
 	minUpdateInterval = 90 * time.Millisecond
-	// Fewer than minViewerCount viewers use about 1% of a core, so degrading them cannot help.
-	minViewerCount = 16
+	// Fewer than MinViewerCount viewers use about 1% of a core, so degrading them cannot help.
+	MinViewerCount = 16
 	// Large batches begin at a mean busy share of batchingBusyShare, and outlast their cause by batchingHoldDuration.
 	batchingBusyShare    = 0.75
 	batchingHoldDuration = 3 * time.Second
@@ -116,7 +116,7 @@ func (c *Controller) mergeSamples(total *Sample) {
 			saturatedViewerCount += sample.viewerCount
 		}
 	}
-	if total.viewerCount < minViewerCount {
+	if total.viewerCount < MinViewerCount {
 		total.BusyShare = 0
 		return
 	}
@@ -134,7 +134,7 @@ func (c *Controller) makePlan(now time.Time, total *Sample) *Plan {
 		plan.applyCapacity(availability.ReasonCPU, c.cpu.capacity, total.demand, total.viewerCount)
 	}
 	plan.maxSpeed = c.uplink.limit.computeMaxSpeed(total)
-	plan.hasHeavyLoss = total.viewerCount >= minViewerCount && total.paths.delivery.hasLossShareAbove(suspectLossShare)
+	plan.hasHeavyLoss = total.viewerCount >= MinViewerCount && total.paths.delivery.hasLossShareAbove(suspectLossShare)
 	if c.uplink.capacity > 0 {
 		plan.applyCapacity(availability.ReasonUplink, c.uplink.capacity, total.topDemand, total.viewerCount)
 	}

@@ -313,7 +313,7 @@ func (e *cpuEstimator) computeMaxUnsuspendedLoad(total *Sample) float64 {
 func (e *cpuEstimator) chooseProbeRate(now time.Time, total *Sample) float64 {
 	hasIdleTime := e.capacity*e.meanBusyShare < usableShare*e.meanLoad && !total.IsSaturated
 	isRestored := e.capacity > quotaHeadroom*float64(total.demand)
-	hasFewViewers := total.viewerCount < minViewerCount
+	hasFewViewers := total.viewerCount < MinViewerCount
 	switch {
 	case e.meanBusyShare > maxProbingBusyShare:
 		return 0

@@ -57,6 +57,8 @@ type loadState struct {
 	hintedTimeoutEndTime time.Time
 	// longWaitTime is when a pause or the wait of the playing viewers last counted as longWait.
 	longWaitTime time.Time
+	// longPauseTime is the latest maintenance that followed a pause of starvedWait or more.
+	longPauseTime time.Time
 }
 
 // rank uses a byte that is random and that RotateID keeps.
@@ -71,6 +73,9 @@ func (s *Shard) controlLoad(now time.Time) {
 	state.idleDuration = max(min(now.Sub(state.intervalEndTime), MaintenanceInterval)-busyDuration, 0)
 	state.intervalEndTime, state.pause = now, pause
 	s.group.Lag.RecordPause(now, pause)
+	if pause >= starvedWait {
+		state.longPauseTime = now
+	}
 
 	duration := now.Sub(state.sampleTime)
 	if isSaturated || state.hasLimits || pause >= MaintenanceInterval || duration >= calmSampleInterval {

@@ -9,6 +9,7 @@ import (
 	"github.com/liverelay/liverelay/internal/cluster/availability"
 	"github.com/liverelay/liverelay/internal/cluster/placement"
 	"github.com/liverelay/liverelay/internal/native/control"
+	"github.com/liverelay/liverelay/internal/relay/overload"
 	"github.com/liverelay/liverelay/internal/support/deque"
 )
 
@@ -122,15 +123,28 @@ func (a *audience) endEvacuation() {
 	}
 }
 
+// isStalling reports whether the shard has lately paused for starvedWait, on a relay that is slow for its region and has too
+// few viewers for a Plan. Its hints keep them from leaving by themselves. See journal/slow-machines.md.
+func (s *Shard) isStalling(now time.Time) bool {
+	if len(s.audiences) == 0 || now.Sub(s.load.longPauseTime) >= hintLifetime {
+		return false
+	}
+	balancer := s.group.Cascade.Balancer()
+	return balancer.ViewerCount() < overload.MinViewerCount && balancer.IsSelfSlow()
+}
+
 // shedViewers moves SDK viewers before WHEP viewers, and the most degraded first.
 func (s *Shard) shedViewers(now time.Time) {
-	share := min(s.group.Admission.Overload.Plan().MoveShare, maxLeavingShare)
+	share, isStalling := min(s.group.Admission.Overload.Plan().MoveShare, maxLeavingShare), s.isStalling(now)
+	if isStalling {
+		share = 1
+	}
 	if share == 0 {
 		s.mover.sheddingStartTime = time.Time{}
 		return
 	}
 	s.mover.sheddingStartTime = cmp.Or(s.mover.sheddingStartTime, now)
-	candidates, viewerCount, leavingCount := s.listMoveCandidates(now)
+	candidates, viewerCount, leavingCount := s.listMoveCandidates(now, isStalling)
 	slices.SortFunc(candidates, func(a, b *Session) int {
 		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.rank(), b.rank()), slices.Compare(a.ID[:], b.ID[:]))
 	})
@@ -146,7 +160,7 @@ func (s *Shard) shedViewers(now time.Time) {
 	}
 }
 
-func (s *Shard) listMoveCandidates(now time.Time) (candidates []*Session, viewerCount, leavingCount int) {
+func (s *Shard) listMoveCandidates(now time.Time, isStalling bool) (candidates []*Session, viewerCount, leavingCount int) {
 	for _, audience := range s.audiences {
 		first := audience.sessions[0]
 		hasTarget := len(s.group.Admission.PickOpenRelays(first.Show, first.ID[:])) > 0
@@ -159,7 +173,7 @@ func (s *Shard) listMoveCandidates(now time.Time) (candidates []*Session, viewer
 			if session.Kind == KindWHEP {
 				duration = WHEPMoveDuration
 			}
-			mustStay := session.Epoch > 0 && now.Sub(session.firstPollTime) < minStayDuration
+			mustStay := !isStalling && session.Epoch > 0 && now.Sub(session.firstPollTime) < minStayDuration
 			switch elapsed := now.Sub(session.move.requestTime); {
 			case elapsed < duration:
 				leavingCount++

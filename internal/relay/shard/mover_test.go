@@ -62,6 +62,37 @@ func TestViewerWhoHasJustResumedStays(t *testing.T) {
 	}
 }
 
+// The Controller measures no capacity from so few viewers, and those who have just resumed would stay.
+func TestOnlyASlowRelayWithLongPausesMovesItsLastViewers(t *testing.T) {
+	const viewerCount = 10
+	for _, test := range []struct {
+		isSlow        bool
+		pause         time.Duration
+		otherState    availability.State
+		expectedCount int
+	}{
+		{true, 300 * time.Millisecond, availability.Open, viewerCount},
+		{true, 300 * time.Millisecond, availability.ResumesOnly, 0},
+		{true, 130 * time.Millisecond, availability.Open, 0},
+		{false, 300 * time.Millisecond, availability.Open, 0},
+	} {
+		h := newHarness()
+		h.members[0].IsSlow = test.isSlow
+		h.setOtherAvailability(availability.Value{State: test.otherState})
+		for _, peer := range h.addPeers(KindSDK, viewerCount) {
+			peer.Epoch = 1
+		}
+		h.runFor(3 * time.Second)
+		for range 2 {
+			h.now = h.now.Add(test.pause)
+			h.runFor(MaintenanceInterval)
+		}
+		if count := countAskedToMove(h.peers); count != test.expectedCount {
+			t.Errorf("%+v: %d viewers were asked to move", test, count)
+		}
+	}
+}
+
 func TestEvacuationNeedsARelayWithTheShowAndIsRateLimited(t *testing.T) {
 	h := newHarness()
 	h.setOtherAvailability(availability.Value{CutOffShows: availability.NewShowSet(testShow)})
