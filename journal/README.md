@@ -67,6 +67,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [guests](guests.md): linked shows, their limit without the registry, and access when a name is reused
 - [example-shop](example-shop.md): the shop's design, and the time from a sale to its clip
 - [guest-playback](guest-playback.md): guests in the SDK, the conversation's buffer, and one link for five sessions
+- [browser-guests](browser-guests.md): guests in the browser, their delay and their share of the link
 - [tiles](tiles.md): renditions by an element's size, and viewers that do not count
 - [browser-recovery](browser-recovery.md): silence detection and deferred answers
 
@@ -76,6 +77,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [store-leaderless-or-raft](store-leaderless-or-raft.md): the comparison with Raft
 - [consensus](consensus.md): the registry's Raft group, and voters with old disks
 - [registry](registry.md): one authority for publishers, state, cues and events, and its simulation
+- [big-night-audit](big-night-audit.md): what the audit of the collapsed fleet counted, and which counts were real
 - [registry-at-fleet-size](registry-at-fleet-size.md): its collapse with 850 clients, the limits on messages and lag, and redirects after an election
 
 ## Fleet and operation

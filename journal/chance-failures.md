@@ -52,3 +52,8 @@ The end-to-end tests now keep a timer of 100 ms. Nodes always have short timers.
 ## A live segment that starts within a GOP
 `TestBrowserPlaysLiveHLSAReplayAndAClip` failed once on ffmpeg's "Missing reference picture". ffmpeg probes its input by decoding the first frames, and reports that if they start where the frame number wraps:
 with files cut at frames 16 to 18, 32 and 33, but not at 14, 15 and 31. Its copy omits those frames. The test's probe now skips them too, and the copy is decoded as strictly as before.
+
+## Open cases
+- **A recording's first sound.** With 24 copies of `TestRecordingSurvivesARollingRestart` on four cores, 3 of the 18 that reached the check lacked their first 1, 7 and 20 audio packets. In the others, sound and picture
+  started at the same microsecond. So the lost packets do not precede the first keyframe, which was our guess, and the publisher's first poll has only one of them. The hop that loses them is not known.
+- **`TestFleetFitsAFullUplink/share=0.9`** failed in 2 of about 300 runs since the bundles. Its second highest load reaches 1.17 in passing runs, against a limit of 1.2. The uplink's first measurement can be a fifth too high.

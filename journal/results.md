@@ -744,3 +744,38 @@ With the meter and the bundles of frames, one run each. All but big-night ran in
 slow-relays then ran shrunk sixfold on 4 cores, with seed 1044. It had 0.85 and 2.1% impaired seconds with the meter alone, 2.2 to 3.8% in four runs with one or both of the later changes to links and suspects,
 and 1.8% with the meter disabled, at 5% steal time. Every build had the bundles. The slow relays do measure a delay, but the cause was [their last viewers](slow-machines.md#the-last-viewers-of-a-slow-relay).
 gray-failures probably failed by [a corrupt frame](bundles.md#a-corrupt-frame), which no criterion shows. region-loss passed on 32 cores at 1.8% steal time, with a recovery p95 of 968 ms: dead nodes give the meter no sample.
+
+## With bundles and guests
+`cores32` on an AMD EPYC, one run each. b27f3584 lacks the fixes of [a corrupt frame](bundles.md#a-corrupt-frame) and of [a slow relay's last viewers](slow-machines.md#the-last-viewers-of-a-slow-relay).
+The second build is b1ec82c5 with the first fix, and with a broader version of the second than the product has.
+
+| Build | Scenario, seed | Status | Steal, % | Notice, % | Missed (limit) |
+|---|---|---|---|---|---|
+| b27f3584 | big-night, 2001 | **invalid** | 33 | 88 | Hosts' recovery p95 3,184 ms (3,000) |
+| | auction, 2001 | pass | 7.7 | 7.6 | |
+| | fast-start, 2001 | **fail** | 15 | | 1 corrupt frame |
+| | many-shows, 2001 | pass | 11 | 1.9 | |
+| | zone-loss, 2001 | pass | 0.5 | 2.0 | |
+| | region-loss, 2001 | pass | 1.8 | 19 | |
+| | slow-relays, 2001 | **fail** | 5.4 | | Stranded 0.32% (0.1) |
+| | surge-zone, 2001 | pass | 3.7 | **3.5** | The goal of 2.5% |
+| | crash-herd, 2001 | **fail** | 15 | 53 | 2 corrupt frames, recovery p99 2,155 ms (2,000) |
+| | showtime, 2001 | pass | 9.4 | | First frame p99 1,481 ms (advisory 750), with 19,000 refusals |
+| Second | gray-failures, 2001 | pass | 1.6 | | |
+| | fast-start, 2002 | pass | 1.0 | | |
+| | slow-relays, 2002 | pass | 0.1 | | |
+| | crash-herd, 2002 | pass | 3.1 | **31** | The goal of 10%, which one run before the bundles met with 8.3 |
+| | region-loss, 2002 | pass | 0.1 | 21 | |
+| | big-night, 2002 | pass | 0.1 | 33 | |
+
+The second build's runs had other seeds and less steal time, so they do not prove the fixes by themselves.
+
+Cost, with `--gro`, the [longest pause of 112 ms](recovery-timing.md#the-longest-pause-between-bundles), seeds 2011 to 2013 and at most 1.3% steal time. The joins alternated, and the others ran side by side.
+
+| | 909628e | e26f2be1 | Ratio | Required |
+|---|---|---|---|---|
+| One show, µs per viewer-second | 464, 452, 459 | 347, 350, 359 | 1.28 to 1.34 times the viewers | 1.6, **missed** |
+| Egress over the stream | 1.077, 1.078, 1.078 | 1.044, 1.049, 1.048 | | 1.05 |
+| Marketplace, viewers per core | 672, 667, 613 | 920, 918, 861 | 1.37 to 1.40 | 2, **missed** |
+| Joins a second at saturation | 2,410, 2,514, 2,250 | 2,864, 2,971, 2,675 | 1.18 to 1.19 | 1.5, **missed** |
+| µs per resume | 1,198, 1,147, 1,182 | 1,049, 1,005, 1,299 | 0.88 to 1.10 | 0.65, **missed** |
