@@ -776,6 +776,7 @@ Cost, with `--gro`, the [longest pause of 112 ms](recovery-timing.md#the-longest
 |---|---|---|---|---|
 | One show, µs per viewer-second | 464, 452, 459 | 347, 350, 359 | 1.28 to 1.34 times the viewers | 1.6, **missed** |
 | Egress over the stream | 1.077, 1.078, 1.078 | 1.044, 1.049, 1.048 | | 1.05 |
+| Live delay p50, ms | 879, 883, 846 | 913, 917, 913 | 34, 34 and **67** more | At most 50 more |
 | Marketplace, viewers per core | 672, 667, 613 | 920, 918, 861 | 1.37 to 1.40 | 2, **missed** |
 | Joins a second at saturation | 2,410, 2,514, 2,250 | 2,864, 2,971, 2,675 | 1.18 to 1.19 | 1.5, **missed** |
 | µs per resume | 1,198, 1,147, 1,182 | 1,049, 1,005, 1,299 | 0.88 to 1.10 | 0.65, **missed** |
