@@ -767,6 +767,9 @@ The second build is b1ec82c5 with the first fix, and with a broader version of t
 | | crash-herd, 2002 | pass | 3.1 | **31** | The goal of 10%, which one run before the bundles met with 8.3 |
 | | region-loss, 2002 | pass | 0.1 | 21 | |
 | | big-night, 2002 | pass | 0.1 | 33 | |
+| 97bc1385 | slow-relays, 2003 | **fail** | 2.7 | | Impaired 1.57% (1.5), stranded 0.155% (0.1) |
+| | crash-herd, 2003 | pass | 0.1 | 5.8 | |
+| | gray-failures, 2003 | No result | | | Our time limit of 130 s stopped it. |
 
 The second build's runs had other seeds and less steal time, so they do not prove the fixes by themselves.
 
