@@ -330,3 +330,7 @@ recovery (p99 31 s), full handshakes (1.4%) and stranded viewers (3.8%).
 - Relays took half as many cores again. The generator's share also rose, from 17 to 19% during the joins, and processors differ between machines, so only alternating runs on one cluster can separate the product's part.
   On one machine, [the builds differ by at most 6%](large-region-regression.md#the-165-cores-of-the-second-run).
 - A resume leaves 160 ms sooner but is admitted no sooner. Admission took 274 ms beyond the round trip on quiet machines, and 121 in the previous run, of which a part is the conditional resume's deliberate wait. Here the stores' machines lost 26% of their time during the crash.
+
+## With bundles and the delay meter, on 128 machines
+The questions for this cluster: do the fixes for [the collapse](fleet-collapse.md) and for [the registry](registry-at-fleet-size.md) hold in big-night at `fleet`? What do the main job's relays cost with bundles?
+And what makes a cold show's first frame late at 20,000 shows? None of the three shows on one machine.
