@@ -16,11 +16,14 @@ const (
 	tokenFingerprintOffset = 2
 	remainderOffset        = tokenFingerprintOffset + tokenFingerprintSize
 	lifetimeOffset         = remainderOffset + 3
-	tokenIDOffset          = lifetimeOffset + 3
-	subjectOffset          = tokenIDOffset + 16
-	issuedAtOffset         = subjectOffset + 16
-	networkOffset          = issuedAtOffset + 8
-	contentSize            = networkOffset + 8
+	claimsOffset           = lifetimeOffset + 3
+	contentSize            = claimsOffset + claimsSize
+
+	// The offsets in the claims, which start with the token ID.
+	subjectOffset  = 16
+	issuedAtOffset = subjectOffset + 16
+	networkOffset  = issuedAtOffset + 8
+	claimsSize     = networkOffset + 8
 )
 
 const (
@@ -61,12 +64,9 @@ func (p *Pass) appendContent(output []byte) []byte {
 // parseContent needs IssueTime. It returns false if the pass is bound to a key that is not among signingKeys.
 func (p *Pass) parseContent(content []byte, signingKeys []auth.KeyFingerprint) (isAccepted bool) {
 	p.tokenFingerprint = tokenFingerprint(content[tokenFingerprintOffset:])
-	remainder := parseUint24(content[remainderOffset:])
-	p.remainder = (remainder & maxMantissa) << (bitsPerExponent * (remainder >> mantissaBitCount))
+	p.remainder = parseRemainder(content[remainderOffset:])
 	p.Expiry = time.Unix(p.IssueTime.Unix()+parseUint24(content[lifetimeOffset:])-lifetimeBias, 0)
-	p.Identity.TokenIDHash, p.Identity.SubjectHash = [16]byte(content[tokenIDOffset:]), [16]byte(content[subjectOffset:])
-	p.Identity.IssuedAt, p.Identity.IsHidden = auth.DecodeIssuedAt(binary.BigEndian.Uint64(content[issuedAtOffset:]))
-	p.Address = parseNetwork(content[networkOffset:])
+	p.parseClaims(content[claimsOffset:])
 	shortKey := binary.BigEndian.Uint16(content)
 	for _, key := range signingKeys {
 		if shortenSigningKey(key) == shortKey {
@@ -75,6 +75,17 @@ func (p *Pass) parseContent(content []byte, signingKeys []auth.KeyFingerprint) (
 		}
 	}
 	return shortKey == 0
+}
+
+func (p *Pass) parseClaims(claims []byte) {
+	p.Identity.TokenIDHash, p.Identity.SubjectHash = [16]byte(claims), [16]byte(claims[subjectOffset:])
+	p.Identity.IssuedAt, p.Identity.IsHidden = auth.DecodeIssuedAt(binary.BigEndian.Uint64(claims[issuedAtOffset:]))
+	p.Address = parseNetwork(claims[networkOffset:])
+}
+
+func parseRemainder(input []byte) int64 {
+	encoded := parseUint24(input)
+	return (encoded & maxMantissa) << (bitsPerExponent * (encoded >> mantissaBitCount))
 }
 
 func encodeRemainder(remainder int64) int64 {

@@ -21,9 +21,9 @@ import (
 	"github.com/liverelay/liverelay/internal/native/control"
 )
 
-// A sealed pass is the version (1), the nonce (12), the ciphertext (52) and the tag (16). The show name is the
-// associated data. The nonce is the issue time (4), a random byte, and the start of the content under a mask, which is
-// a MAC of all the rest. So only passes of the same second can collide, and no more often than with 8 random bytes:
+// A sealed pass is the version (1), the nonce (12), the ciphertext (52) and the tag (16). The version and the show
+// name are the associated data. The nonce is the issue time (4), a random byte, and the start of the content under a mask,
+// which is a MAC of all the rest. So only passes of the same second can collide, and no more often than with 8 random bytes:
 // once in 45,000 years at 5,000 passes a second. content.go has the fields.
 const (
 	version      = 3
@@ -41,6 +41,8 @@ var (
 	ErrExpired = errors.New("pass has expired")
 
 	errSigningKey = fmt.Errorf("%w: its token's signing key is not accepted", ErrInvalid)
+	// errNotAuthentic concerns one region key, so Open tries the next.
+	errNotAuthentic = errors.New("pass is not authentic under this region key")
 )
 
 // Pass is the content of a sealed pass.
@@ -57,6 +59,8 @@ type Pass struct {
 	// Open sets these. remainder is the number of seconds by which the token outlasts Expiry.
 	remainder        int64
 	tokenFingerprint tokenFingerprint
+	// lacksTokenFingerprint marks an earlier version, which vouches for no token's text.
+	lacksTokenFingerprint bool
 }
 
 // Seal encrypts p under the region's current key. sealed may travel in clear text. secret proves possession, and
@@ -67,7 +71,7 @@ func (p *Pass) Seal(keyring *auth.Keyring) (sealed []byte, secret control.Key) {
 	buffer = p.appendContent(buffer[:maskedOffset])
 	key := keyring.DerivedKeys(auth.PurposePass)[0]
 	toggleMask(key, buffer, p.Show)
-	sealed = newCipher(key).Seal(buffer[:headerSize], buffer[1:headerSize], buffer[headerSize:], []byte(p.Show))
+	sealed = newCipher(key).Seal(buffer[:headerSize], buffer[1:headerSize], buffer[headerSize:], formatAssociatedData(p.Show))
 	return sealed, deriveKey(key, sealed)
 }
 
@@ -76,27 +80,59 @@ func (p *Pass) Seal(keyring *auth.Keyring) (sealed []byte, secret control.Key) {
 func Open(
 	keyring *auth.Keyring, sealed []byte, show string, wallTime time.Time, signingKeys ...auth.KeyFingerprint,
 ) (Pass, control.Key, error) {
-	if len(sealed) != Size || sealed[0] != version {
+	if len(sealed) != Size {
 		return Pass{}, control.Key{}, ErrInvalid
 	}
-	header := append(make([]byte, 0, Size), sealed[:headerSize]...)
 	for _, key := range keyring.DerivedKeys(auth.PurposePass) {
-		buffer, err := newCipher(key).Open(header, sealed[1:headerSize], sealed[headerSize:], []byte(show))
-		if err != nil {
-			continue
-		}
-		toggleMask(key, buffer, show)
-		opened := Pass{Show: show, IssueTime: parseTime(sealed[1:])}
-		switch isAccepted := opened.parseContent(buffer[maskedOffset:], signingKeys); {
-		case !isAccepted:
-			return Pass{}, control.Key{}, errSigningKey
+		switch opened, err := openWithKey(key, sealed, show, signingKeys); {
+		case errors.Is(err, errNotAuthentic):
+		case err != nil:
+			return Pass{}, control.Key{}, err
 		case !wallTime.Before(opened.Expiry):
 			return Pass{}, control.Key{}, ErrExpired
 		default:
+			opened.Show, opened.IssueTime = show, parseTime(sealed[1:])
 			return opened, deriveKey(key, sealed), nil
 		}
 	}
 	return Pass{}, control.Key{}, ErrInvalid
+}
+
+func openWithKey(regionKey, sealed []byte, show string, signingKeys []auth.KeyFingerprint) (Pass, error) {
+	switch sealed[0] {
+	case version:
+		return openCurrentVersion(regionKey, sealed, show, signingKeys)
+	case version1:
+		return openVersion1(regionKey, sealed, show, signingKeys)
+	case version2:
+		return openVersion2(regionKey, sealed, show, signingKeys)
+	default:
+		return Pass{}, ErrInvalid
+	}
+}
+
+func openCurrentVersion(regionKey, sealed []byte, show string, signingKeys []auth.KeyFingerprint) (Pass, error) {
+	buffer, err := decrypt(append(make([]byte, 0, Size), sealed[:headerSize]...), regionKey, sealed, formatAssociatedData(show))
+	if err != nil {
+		return Pass{}, errNotAuthentic
+	}
+	toggleMask(regionKey, buffer, show)
+	opened := Pass{IssueTime: parseTime(sealed[1:])}
+	if !opened.parseContent(buffer[maskedOffset:], signingKeys) {
+		return Pass{}, errSigningKey
+	}
+	return opened, nil
+}
+
+// formatAssociatedData starts with the version, which no show name does. Otherwise a holder could change the first
+// byte of a pass, and have its content read in the layout of version 1.
+func formatAssociatedData(show string) []byte {
+	return append(append(make([]byte, 0, 1+len(show)), version), show...)
+}
+
+// decrypt appends the plaintext of sealed to output.
+func decrypt(output, regionKey, sealed, associatedData []byte) ([]byte, error) {
+	return newCipher(regionKey).Open(output, sealed[1:headerSize], sealed[headerSize:], associatedData)
 }
 
 // OpenWithVerifier calls Open with the signing keys of verifier. A gateway may have fetched a new key before this
@@ -105,7 +141,7 @@ func OpenWithVerifier(
 	keyring *auth.Keyring, verifier *auth.TokenVerifier, sealed []byte, show string, wallTime time.Time,
 ) (Pass, control.Key, error) {
 	opened, secret, err := Open(keyring, sealed, show, wallTime, verifier.ListSigningKeys()...)
-	if errors.Is(err, errSigningKey) {
+	if errors.Is(err, errSigningKey) || errors.Is(err, ErrInvalid) && len(sealed) == Size && sealed[0] == version2 {
 		verifier.RequestKeyRefresh()
 	}
 	return opened, secret, err
@@ -125,7 +161,8 @@ func toggleMask(regionKey, buffer []byte, show string) {
 func (p *Pass) MatchToken(token string, wallTime time.Time) (auth.Identity, bool) {
 	identity := p.Identity
 	identity.TokenHash = sha256.Sum256([]byte(token))
-	return identity, tokenFingerprint(identity.TokenHash[:]) == p.tokenFingerprint && wallTime.Before(p.Expiry)
+	isMatch := !p.lacksTokenFingerprint && tokenFingerprint(identity.TokenHash[:]) == p.tokenFingerprint
+	return identity, isMatch && wallTime.Before(p.Expiry)
 }
 
 // MakeSessionIdentity returns identity with the token's signing key and expiry.
