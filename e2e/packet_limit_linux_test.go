@@ -75,7 +75,7 @@ func limitPackets(t *testing.T) (offeredRatio float64) {
 
 func TestFleetRecoversFromAPacketLimit(t *testing.T) {
 	if os.Getenv("E2E_PACKET_LIMIT") == "" {
-		t.Skip("needs four idle cores for 80 s: select it with E2E_PACKET_LIMIT=1")
+		t.Skip("needs four idle cores for 80 s: select it with E2E_PACKET_LIMIT=1 after a change of the timeouts between nodes (journal/fleet-collapse.md)")
 	}
 	if rerunInNetworkNamespace(t) {
 		return

@@ -57,7 +57,7 @@ Before, 10 relays evicted 5 times each, and a relay got 67 pings a second. Now n
 ### Routes
 We simulated 30 relays in four regions, where each node's queue is 1 s for one second of three. Against a timely network, the old links sent 2.1 times the bytes. With 78 relays they sent 3.9 times, and the tables did not converge.
 The fix for busy hubs, in an earlier revision, gave 1.6 times with 30 relays. A backoff gave 0.7: a follower doubles a margin on its timeouts, from 0.2 to 1.6 s, whenever a candidate that it had given up answers,
-and halves it every 30 s. An attempt that has timed out must continue for that, or no late answer is ever seen. We dropped that backoff for the delay meter, which gives 0.88.
+and halves it every 30 s. An attempt that has timed out must continue for that, or no late answer is ever seen. We dropped [that backoff](../experiments/route-backoff) for the delay meter, which gives 0.88.
 
 ## One delay for all timeouts
 `E2E_PACKET_LIMIT=1 go test ./e2e -run TestFleetRecoversFromAPacketLimit` runs 51 nodes in three regions, 50 shows and 100 viewers on four cores. All packets pass one queue of 0.5 s, which `tc tbf` drains at 0.7 times the
