@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// KeySize is below blockSize, so a key is never hashed.
+	// KeySize is below blockSize, so such a key is never hashed.
 	KeySize = 32
 	// blockSize is that of both SHA-1 and SHA-256.
 	blockSize = 64
@@ -17,8 +17,8 @@ const (
 	outerPad  = 0x5c5c5c5c5c5c5c5c
 )
 
-func padKey(key *[KeySize]byte, pad uint64) (block [blockSize]byte) {
-	copy(block[:], key[:])
+func padKey(key []byte, pad uint64) (block [blockSize]byte) {
+	copy(block[:], key)
 	for offset := 0; offset < blockSize; offset += 8 {
 		binary.LittleEndian.PutUint64(block[offset:], binary.LittleEndian.Uint64(block[offset:])^pad)
 	}
@@ -31,7 +31,7 @@ func padKey(key *[KeySize]byte, pad uint64) (block [blockSize]byte) {
 func SumSHA256(key [KeySize]byte, message []byte) (sum [sha256.Size]byte) {
 	hash := sha256.New()
 	for _, pad := range [...]uint64{innerPad, outerPad} {
-		block := padKey(&key, pad)
+		block := padKey(key[:], pad)
 		hash.Reset()
 		hash.Write(block[:])
 		hash.Write(message)
@@ -40,15 +40,20 @@ func SumSHA256(key [KeySize]byte, message []byte) (sum [sha256.Size]byte) {
 	return sum
 }
 
-// SumSHA1 returns the HMAC-SHA-1 of message.
-func SumSHA1(key [KeySize]byte, message []byte) (sum [sha1.Size]byte) {
+// SumSHA1 returns the HMAC-SHA-1 of header and message, concatenated. key may have any size.
+func SumSHA1(key, header, message []byte) (sum [sha1.Size]byte) {
+	if len(key) > blockSize {
+		hashedKey := sha1.Sum(key)
+		key = hashedKey[:]
+	}
 	hash := sha1.New()
 	for _, pad := range [...]uint64{innerPad, outerPad} {
-		block := padKey(&key, pad)
+		block := padKey(key, pad)
 		hash.Reset()
 		hash.Write(block[:])
+		hash.Write(header)
 		hash.Write(message)
-		message = hash.Sum(sum[:0])
+		header, message = nil, hash.Sum(sum[:0])
 	}
 	return sum
 }

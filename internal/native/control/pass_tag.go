@@ -24,5 +24,5 @@ func computePassTag(secret Key, message []byte) []byte {
 // VerifyPassTag reports whether the holder of secret wrote the parsed request's transaction ID, body and
 // ClientHello. The datagram must be unchanged since parsing.
 func (r *Request) VerifyPassTag(secret Key) bool {
-	return r.passTag != nil && hmac.Equal(r.passTag, computePassTag(secret, r.tagged))
+	return r.passTag.Value != nil && hmac.Equal(r.passTag.Value, computePassTag(secret, r.passTag.Preceding))
 }

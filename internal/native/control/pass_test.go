@@ -18,7 +18,7 @@ func TestPassTagCoversAllBeforeIt(t *testing.T) {
 	if err := parsed.Parse(datagram); err != nil || !parsed.VerifyPassTag(secret) || parsed.VerifyPassTag(Key{}) {
 		t.Fatalf("error %v, expected a tag that only the secret verifies", err)
 	}
-	for index := range len(parsed.tagged) + stun.AttributeHeaderSize + passTagSize {
+	for index := range len(parsed.passTag.Preceding) + stun.AttributeHeaderSize + passTagSize {
 		damaged := bytes.Clone(datagram)
 		damaged[index] ^= 1
 		if parsed.Parse(damaged) == nil && parsed.VerifyPassTag(secret) {

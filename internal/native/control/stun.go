@@ -1,14 +1,9 @@
 package control
 
 import (
-	"crypto/hmac"
-	"crypto/sha1"
 	"encoding/binary"
 	"slices"
 
-	"golang.org/x/crypto/cryptobyte"
-
-	"github.com/liverelay/liverelay/internal/crypto/mac"
 	"github.com/liverelay/liverelay/internal/transport/stun"
 )
 
@@ -43,11 +38,6 @@ func GetFeedbackConnection(datagram []byte) (ConnectionID, bool) {
 	return ConnectionID(binary.BigEndian.Uint32(datagram[FeedbackSelectorOffset:]) &^ 1), true
 }
 
-func computeIntegrity(key Key, signed []byte) []byte {
-	sum := mac.SumSHA1(key, signed)
-	return sum[:]
-}
-
 // beginMessage returns a message without its padding and integrity, with the capacity for both. It reuses buffer.
 func beginMessage(
 	buffer []byte, messageType uint16, transaction TransactionID, body, dtls []byte, minimumSize int,
@@ -70,18 +60,15 @@ func finishMessage(message []byte, key *Key, minimumSize int) []byte {
 		stun.SetSize(message, len(message))
 		return message
 	}
-	stun.SetSize(message, len(message)+stun.IntegritySize)
-	return stun.AppendPaddedAttribute(message, stun.AttributeIntegrity, sha1.Size, computeIntegrity(*key, message))
+	return stun.AppendIntegrity(message, key[:])
 }
 
 // envelope is the STUN message around a parsed Request or Response.
 type envelope struct {
 	messageType uint16
 	transaction TransactionID
-	// integrity is the value of MESSAGE-INTEGRITY if that is the last attribute, and signed is what precedes it.
-	signed, integrity []byte
-	// passTag is the value of attributePassTag, and tagged is what precedes it.
-	tagged, passTag []byte
+	// integrity is MESSAGE-INTEGRITY if that is the last attribute.
+	integrity, passTag stun.Attribute
 }
 
 // parseMessage returns a reader positioned behind the body's version, and the DTLS datagram.
@@ -90,20 +77,20 @@ func (e *envelope) parseMessage(datagram []byte) (body fieldReader, dtls []byte)
 		return fieldReader{failed: true}, nil
 	}
 	e.messageType, e.transaction = binary.BigEndian.Uint16(datagram), TransactionID(datagram[STUNSelectorOffset:])
-	for input := cryptobyte.String(datagram[stun.HeaderSize:]); !input.Empty(); {
-		offset := len(datagram) - len(input)
-		switch attributeType, value, ok := stun.ReadAttribute(&input); {
-		case !ok:
-			return fieldReader{failed: true}, nil
+	isComplete := stun.VisitAttributes(datagram, func(attributeType uint16, attribute stun.Attribute) {
+		switch offset := len(attribute.Preceding); {
 		case offset == stun.HeaderSize:
-			body.input = value
+			body.input = attribute.Value
 		case attributeType == attributeDTLS && dtls == nil:
-			dtls = value
+			dtls = attribute.Value
 		case attributeType == attributePassTag && dtls != nil:
-			e.tagged, e.passTag = datagram[:offset], value
-		case attributeType == stun.AttributeIntegrity && input.Empty():
-			e.signed, e.integrity = datagram[:offset], value
+			e.passTag = attribute
+		case attributeType == stun.AttributeIntegrity && offset+stun.IntegritySize == len(datagram):
+			e.integrity = attribute
 		}
+	})
+	if !isComplete {
+		return fieldReader{failed: true}, nil
 	}
 	body.require(body.readUint8() == Version)
 	return body, dtls
@@ -112,5 +99,5 @@ func (e *envelope) parseMessage(datagram []byte) (body fieldReader, dtls []byte)
 // VerifyIntegrity reports whether the whole parsed datagram is signed with key. The datagram must be
 // unchanged since parsing.
 func (e *envelope) VerifyIntegrity(key Key) bool {
-	return hmac.Equal(e.integrity, computeIntegrity(key, e.signed))
+	return e.integrity.VerifyIntegrity(key[:])
 }

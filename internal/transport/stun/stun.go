@@ -11,6 +11,8 @@ import (
 	"net/netip"
 
 	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/liverelay/liverelay/internal/crypto/mac"
 )
 
 // The Binding message types.
@@ -109,26 +111,54 @@ func AppendMappedAddress(message []byte, address netip.AddrPort) []byte {
 
 // Sign appends MESSAGE-INTEGRITY for a short-term password, and FINGERPRINT.
 func Sign(message []byte, password string) []byte {
-	message = AppendAttribute(message, AttributeIntegrity, computeIntegrity(message, password))
+	message = AppendIntegrity(message, []byte(password))
 	SetSize(message, len(message)+fingerprintSize)
 	fingerprint := crc32.ChecksumIEEE(message) ^ fingerprintMask
 	return AppendAttribute(message, attributeFingerprint, binary.BigEndian.AppendUint32(nil, fingerprint))
 }
 
-// computeIntegrity returns the value of a MESSAGE-INTEGRITY that follows signed, which it does not change.
-func computeIntegrity(signed []byte, password string) []byte {
-	header := [HeaderSize]byte(signed)
-	SetSize(header[:], len(signed)+IntegritySize)
-	mac := hmac.New(sha1.New, []byte(password))
-	mac.Write(header[:])
-	mac.Write(signed[HeaderSize:])
-	return mac.Sum(nil)
+// AppendIntegrity appends MESSAGE-INTEGRITY, and sets the size.
+func AppendIntegrity(message, key []byte) []byte {
+	SetSize(message, len(message)+IntegritySize)
+	sum := computeIntegrity(message, key)
+	return AppendAttribute(message, AttributeIntegrity, sum[:])
 }
 
-// ReadAttribute removes one attribute and its padding from input.
-func ReadAttribute(input *cryptobyte.String) (attributeType uint16, value cryptobyte.String, ok bool) {
-	ok = input.ReadUint16(&attributeType) && input.ReadUint16LengthPrefixed(&value) && input.Skip(-len(value)&3)
-	return attributeType, value, ok
+// computeIntegrity returns the value of a MESSAGE-INTEGRITY that follows signed, which it does not change.
+func computeIntegrity(signed, key []byte) [sha1.Size]byte {
+	header := [HeaderSize]byte(signed)
+	SetSize(header[:], len(signed)+IntegritySize)
+	return mac.SumSHA1(key, header[:], signed[HeaderSize:])
+}
+
+// Attribute refers to the bytes of its message.
+type Attribute struct {
+	// Preceding is the message up to the attribute, which is what a MAC in Value covers.
+	Preceding, Value []byte
+}
+
+// VerifyIntegrity reports whether a is a MESSAGE-INTEGRITY under key. It is false for the zero value.
+func (a Attribute) VerifyIntegrity(key []byte) bool {
+	if a.Preceding == nil {
+		return false
+	}
+	expected := computeIntegrity(a.Preceding, key)
+	return hmac.Equal(a.Value, expected[:])
+}
+
+// VisitAttributes calls visit for each attribute of message, which has a header and no bytes behind its attributes. It
+// returns false if one is truncated.
+func VisitAttributes(message []byte, visit func(attributeType uint16, attribute Attribute)) bool {
+	for input := cryptobyte.String(message[HeaderSize:]); !input.Empty(); {
+		preceding := message[:len(message)-len(input)]
+		var attributeType uint16
+		var value cryptobyte.String
+		if !input.ReadUint16(&attributeType) || !input.ReadUint16LengthPrefixed(&value) || !input.Skip(-len(value)&3) {
+			return false
+		}
+		visit(attributeType, Attribute{preceding, value})
+	}
+	return true
 }
 
 // Message is a parsed message. It refers to the bytes of its datagram, and ignores what follows MESSAGE-INTEGRITY.
@@ -138,9 +168,8 @@ type Message struct {
 	Username        []byte
 	HasUseCandidate bool
 	// Size is that of the datagram.
-	Size int
-	// integrity is the value of MESSAGE-INTEGRITY, and signed is what precedes it.
-	signed, integrity []byte
+	Size      int
+	integrity Attribute
 }
 
 // Parse returns false if datagram is malformed.
@@ -149,25 +178,24 @@ func Parse(datagram []byte) (message Message, ok bool) {
 		return Message{}, false
 	}
 	message = Message{Type: binary.BigEndian.Uint16(datagram), TransactionID: TransactionID(datagram[TransactionIDOffset:]), Size: len(datagram)}
-	datagram = datagram[:GetSize(datagram)]
-	for input := cryptobyte.String(datagram[HeaderSize:]); !input.Empty(); {
-		offset := len(datagram) - len(input)
-		switch attributeType, value, ok := ReadAttribute(&input); {
-		case !ok:
-			return Message{}, false
-		case message.signed != nil:
+	ok = VisitAttributes(datagram[:GetSize(datagram)], func(attributeType uint16, attribute Attribute) {
+		switch {
+		case message.integrity.Preceding != nil:
 		case attributeType == AttributeUsername && message.Username == nil:
-			message.Username = value
+			message.Username = attribute.Value
 		case attributeType == AttributeUseCandidate:
 			message.HasUseCandidate = true
 		case attributeType == AttributeIntegrity:
-			message.signed, message.integrity = datagram[:offset], value
+			message.integrity = attribute
 		}
+	})
+	if !ok {
+		return Message{}, false
 	}
 	return message, true
 }
 
 // VerifyIntegrity reports whether the message is signed with a short-term password.
 func (m *Message) VerifyIntegrity(password string) bool {
-	return m.signed != nil && hmac.Equal(m.integrity, computeIntegrity(m.signed, password))
+	return m.integrity.VerifyIntegrity([]byte(password))
 }

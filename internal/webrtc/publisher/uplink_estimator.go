@@ -62,7 +62,8 @@ const (
 	uplinkMeasured
 )
 
-// uplinkEstimator finds the rate that an uplink sustains without a queue.
+// uplinkEstimator finds the rate that an uplink sustains without a queue, from the queue delay and the delivered bytes of
+// a congestion.Estimator. That type's capacity needs feedback for whole packet trains, which only the first layer has.
 type uplinkEstimator struct {
 	rate float64
 	// capacity is the latest measurement, or 0 before the first.
