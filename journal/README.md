@@ -9,6 +9,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [sdk-join](sdk-join.md): copies, timers and hedging in the SDK's join
 - [passes](passes.md): joining in one round trip
 - [prepare](prepare.md): holding the next show's keyframe for a swipe
+- [presenter](presenter.md): the frame queue, clocks and lifecycle of a phone app, in Go
 - [first-frame](first-frame.md): sending the first keyframe
 - [sdk-recovery](sdk-recovery.md): telling a stall from a dead relay
 - [region-failover](region-failover.md): telling a dead region from a dead link, and dividing its viewers

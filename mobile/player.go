@@ -1,4 +1,5 @@
-// Package mobile wraps the client package in the types that gomobile binds to Java and Objective-C.
+// Package mobile wraps the client package in the types that gomobile binds to Java and Objective-C. Its Presenter
+// also drives the phone's decoder and speaker.
 package mobile
 
 import (
@@ -134,6 +135,13 @@ func newViewer(options *Options, listener Listener) (*client.Viewer, error) {
 	if options == nil || listener == nil {
 		return nil, errors.New("options and listener must not be null")
 	}
+	clientOptions := convertOptions(options, listener)
+	connectMedia(&clientOptions, options.VideoSink, listener)
+	return client.New(clientOptions)
+}
+
+// convertOptions connects everything but the host's frames.
+func convertOptions(options *Options, listener PresenterListener) client.Options {
 	clientOptions := client.Options{
 		Bootstrap: []byte(options.Bootstrap), Region: options.Region, Show: options.Show, Token: options.Token,
 		Pass:        []byte(options.Pass),
@@ -143,7 +151,6 @@ func newViewer(options *Options, listener Listener) (*client.Viewer, error) {
 			listener.OnEvent(string(event.Kind), event.Reason, event.Duration.Milliseconds())
 		},
 	}
-	connectMedia(&clientOptions, options.VideoSink, listener)
 	connectShowListener(&clientOptions, options.ShowListener, options.CueListener)
 	clientOptions.OnGuestsChange, clientOptions.OnGuestVideo = convertGuestListener(options.GuestListener), convertGuestSink(options.GuestVideoSink)
 	if source := options.TokenSource; source != nil {
@@ -157,7 +164,7 @@ func newViewer(options *Options, listener Listener) (*client.Viewer, error) {
 			return []byte(document), err
 		}
 	}
-	return client.New(clientOptions)
+	return clientOptions
 }
 
 func runViewer(viewer *client.Viewer, listener Listener) *Player {

@@ -1,8 +1,9 @@
 #!/bin/sh
 # Generates the Java and Objective-C bindings of the mobile package, and fails if gobind skips a
 # declaration. It works in a temporary module, so that x/mobile is no dependency of liverelay.
-# With --run-kotlin, it also plays the demo show through the Kotlin code of docs/sdk.md on a desktop JVM.
-# That needs Linux, a C compiler, jq, kotlinc and JAVA_HOME.
+# With --run-kotlin, it also plays the demo show through mobile/android and the Kotlin code of docs/sdk.md on a
+# desktop JVM, with the fake Android classes of scripts/desktop-jvm.
+# That needs Linux, a C compiler, curl, jq, kotlinc and JAVA_HOME.
 # Usage, from the repository root: scripts/check-bindings.sh [--run-kotlin]
 set -eu
 module=github.com/liverelay/liverelay
@@ -30,10 +31,10 @@ for file in jni/src/gobind/*_android.go jni/src/gobind/*_android.c; do
 done
 CGO_ENABLED=1 CGO_CFLAGS="-D__GOBIND_ANDROID__ -I$stubs -I$JAVA_HOME/include -I$JAVA_HOME/include/linux" \
   go build -buildmode=c-shared -o libgojni.so ./jni/src/gobind
-javac -d classes jni/java/*/*.java "$stubs/android/content/Context.java"
+javac -d classes jni/java/*/*.java "$stubs"/android/*/*.java
 sed -n '/^```kotlin/,/^```$/{/^```/!p; /^```$/q}' "$repository/docs/sdk.md" > sample.txt
 sed '/The sample goes here/r sample.txt' "$stubs/Main.kt" > Main.kt
-kotlinc Main.kt -cp classes -include-runtime -d sample.jar
+kotlinc Main.kt "$repository"/mobile/android/*.kt -cp classes -include-runtime -d sample.jar
 
 go build -C "$repository" -o "$PWD/liverelay" ./cmd/liverelay
 ./liverelay dev --state-dir state > dev.log 2>&1 &
@@ -41,4 +42,4 @@ cluster_pid=$!
 trap 'kill "$cluster_pid"; wait; rm -rf "$output_directory"' EXIT
 timeout 60 sh -c 'until [ -f state/cluster.json ]; do sleep 0.2; done'
 java -Djava.library.path=. -cp classes:sample.jar MainKt "$(jq -r .gateway_url state/cluster.json)" \
-  "$(./liverelay token --key state/token.key --show demo --role viewer)"
+  "$(./liverelay token --key state/token.key --show demo --role viewer)" "$stubs/kill-serving-relay.sh"

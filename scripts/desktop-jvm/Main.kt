@@ -1,48 +1,86 @@
-// check-bindings.sh inserts the Kotlin code of docs/sdk.md into this program.
-import kotlin.concurrent.thread
+// check-bindings.sh inserts the Kotlin code of docs/sdk.md into this program, which acts as Android's main thread.
+import android.content.Context
+import android.media.AudioTrack
+import android.media.MediaCodec
+import android.net.ConnectivityManager
+import android.net.Network
+import android.view.Surface
+import android.view.SurfaceView
+import java.util.concurrent.TimeUnit
 import kotlin.system.exitProcess
+import liverelay.LivePlayerView
 import mobile.*
 
-class Decoder {
-    @Volatile var displayedCount = 0
+val view = LivePlayerView(Context())
+val surface: Surface get() = view.holder.surface
+val events = mutableListOf<String>()
 
-    fun enqueue(data: ByteArray, displayTimeNanos: Long, isDisplayed: Boolean) {
-        if (isDisplayed && data.isNotEmpty() && displayTimeNanos > System.nanoTime()) displayedCount++
+fun showEvent(kind: String, reason: String) = events.add(if (kind.endsWith("_failure")) "$kind: $reason" else kind)
+
+fun showEnd(reason: String) = events.add(reason)
+
+fun waitUntil(description: String, condition: () -> Boolean) {
+    val deadline = System.nanoTime() + 30_000_000_000
+    while (!condition()) {
+        check(System.nanoTime() < deadline) { "timeout: $description, after the events $events" }
+        SurfaceView.MAIN_QUEUE.poll(1, TimeUnit.MILLISECONDS)?.run()
     }
 }
 
-// Speaker consumes 48,000 samples a second, and blocks a writer that is more than 50 ms ahead.
-class Speaker {
-    @Volatile var isOpen = true
-    @Volatile var audibleMicros = 0L
-    private var endMicros = System.nanoTime() / 1000
-    val latencyMicros get() = maxOf(endMicros - System.nanoTime() / 1000, 0)
+fun createSurface() {
+    view.holder.currentSurface = Surface()
+    view.holder.callback.surfaceCreated(view.holder)
+}
 
-    fun write(pcm: ByteArray) {
-        val durationMicros = 1_000_000 * (pcm.size / 2 / Mobile.ChannelCount) / Mobile.SampleRate
-        endMicros = System.nanoTime() / 1000 + latencyMicros + durationMicros
-        if (pcm.any { it.toInt() != 0 }) audibleMicros += durationMicros
-        Thread.sleep(maxOf(latencyMicros / 1000 - 50, 0))
-    }
+fun destroySurface() {
+    view.holder.callback.surfaceDestroyed(view.holder)
+    check(surface.decoderCount == 0) { "a decoder outlives its surface" }
+}
 
-    fun close() {
-        isOpen = false
+// Runs action, and then plays 90 pictures and 2 s of sound.
+fun runStep(name: String, action: () -> Unit) {
+    view.holder.currentSurface?.apply { pictureCount = 0; maxGapNanos = 0 }
+    val startNanos = System.nanoTime()
+    action()
+    val endMillis = AudioTrack.audibleMillis + 2000
+    waitUntil(name) { surface.pictureCount >= 90 && AudioTrack.audibleMillis >= endMillis }
+    println("$name: first picture after ${(surface.firstPictureNanos - startNanos) / 1_000_000} ms, longest gap ${surface.maxGapNanos / 1_000_000} ms")
+}
+
+fun checkView(cachedBootstrap: String, viewerToken: String, killScript: String) {
+    view.dispatchAttachment(true)
+    view.dispatchVisibility(SurfaceView.VISIBLE)
+    runStep("start") {
+        // The sample goes here.
+        createSurface()
     }
+    check(view.measuredWidth == 1000 && view.measuredHeight in 500..600) { "the view is ${view.measuredWidth}x${view.measuredHeight}" }
+    runStep("new surface") { destroySurface(); createSurface() }
+    runStep("decoder failure") { MediaCodec.failsOnce = true }
+    runStep("network change") { ConnectivityManager.INSTANCE.callback.onAvailable(Network()) }
+    check("restart" in events) { "no restart in $events" }
+    runStep("relay crash") { check(ProcessBuilder(killScript).start().waitFor() == 0) { "no relay has a viewer" } }
+    waitUntil("a resume") { "resume" in events }
+
+    view.dispatchVisibility(SurfaceView.GONE)
+    waitUntil("closed devices") { AudioTrack.openCount == 0 && surface.decoderCount == 0 }
+    destroySurface()
+    runStep("foreground") { view.dispatchVisibility(SurfaceView.VISIBLE); createSurface() }
+
+    view.start(Options().apply { bootstrap = cachedBootstrap; show = "demo"; token = viewerToken }, isPrepared = true)
+    waitUntil("a held keyframe") { "prepared" in events }
+    runStep("swipe") { view.presenter!!.setPrepared(false) }
+
+    view.start(Options().apply { bootstrap = cachedBootstrap; show = "demo"; token = "not a JWT" })
+    waitUntil("a refusal") { Mobile.StopUnauthorized in events && AudioTrack.openCount == 0 && surface.decoderCount == 0 }
+    view.dispatchAttachment(false)
+    check(events.filter { "_failure" in it }.map { "injected failure" in it } == listOf(true)) { "unexpected failures in $events" }
+    check(Mobile.StopRequested !in events) { "a replaced show has reported its end" }
 }
 
 fun main(arguments: Array<String>) {
-    val cachedBootstrap = Mobile.fetchBootstrap(arguments[0])
-    val viewerToken = arguments[1]
-    val decoder = Decoder()
-    val speaker = Speaker()
-    // The sample goes here.
-    Thread.sleep(3000)
-    player.pause()
-    Thread.sleep(1000)
-    player.resume()
-    Thread.sleep(3000)
-    player.stop()
-    println("${decoder.displayedCount} frames in time, ${speaker.audibleMicros / 1000} ms of sound, ${player.statistics}")
+    val result = runCatching { checkView(Mobile.fetchBootstrap(arguments[0]), arguments[1], arguments[2]) }
+    result.exceptionOrNull()?.printStackTrace()
     // The threads that Go has attached would keep the JVM running.
-    exitProcess(if (decoder.displayedCount > 120 && speaker.audibleMicros > 4_000_000) 0 else 1)
+    exitProcess(if (result.isSuccess) 0 else 1)
 }

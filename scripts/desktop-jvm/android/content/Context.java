@@ -1,4 +1,5 @@
 package android.content;
 
-// The generated bindings name this class, and call none of its methods.
-public class Context {}
+public class Context {
+  public final <T> T getSystemService(Class<T> type) { return type.cast(android.net.ConnectivityManager.INSTANCE); }
+}
