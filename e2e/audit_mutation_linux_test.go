@@ -13,7 +13,7 @@ import (
 	"github.com/liverelay/liverelay/internal/loadtest/report"
 )
 
-var runsEachMutation = flag.Bool("each-mutation", false, "run each mutation of TestAuditDetectsMutations alone, instead of in three builds")
+var runsEachMutation = flag.Bool("each-mutation", false, "run each mutation of TestAuditDetectsMutations alone, instead of in three builds: slower, but it shows which one a check misses (journal/audit.md)")
 
 // mutation breaks one safety mechanism in a copy of the source, so that the product needs no such switch.
 type mutation struct {

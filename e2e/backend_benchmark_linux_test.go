@@ -118,7 +118,7 @@ func (b *registryBenchmark) measureCPUTime(nodes []*localcluster.Node, operation
 
 func TestBackendBenchmark(t *testing.T) {
 	if !*runsBackendBenchmarks {
-		t.Skip("needs -backend-benchmarks")
+		t.Skip("a measurement that needs idle cores: select it with -backend-benchmarks after a change of webhooks, counts or ends (journal/registry.md)")
 	}
 	var b *registryBenchmark
 	var receivedIDs sync.Map
@@ -194,7 +194,7 @@ func writeMonthOfEnds(t *testing.T, directory string) {
 
 func TestEndsBenchmark(t *testing.T) {
 	if !*runsBackendBenchmarks {
-		t.Skip("needs -backend-benchmarks")
+		t.Skip("a measurement that needs idle cores: select it with -backend-benchmarks after a change of webhooks, counts or ends (journal/registry.md)")
 	}
 	options := localcluster.Options{Regions: []localcluster.Region{{Name: "eu", RelayCount: 2, GatewayCount: 1}}}
 	empty, full := startCluster(t, options), newCluster(t, options)

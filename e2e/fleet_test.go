@@ -25,7 +25,7 @@ var (
 // TestFleet reports what the control plane costs each real relay process as the fleet grows.
 func TestFleet(t *testing.T) {
 	if *fleetShapes == "" {
-		t.Skip("a measurement: select it with -fleet")
+		t.Skip("a measurement that needs idle cores: select it with -fleet after a change of gossip (journal/cascade.md)")
 	}
 	for shape := range strings.SplitSeq(*fleetShapes, ",") {
 		var regionCount, relayCount int

@@ -224,7 +224,7 @@ func (b *registryBenchmark) runRedemptions(ctx context.Context, name, region str
 // TestRegistryBenchmark is described in docs/registry.md. It fails only for a lost cue, and prints all else.
 func TestRegistryBenchmark(t *testing.T) {
 	if *benchmarkDuration == 0 {
-		t.Skip("needs -registry-benchmark")
+		t.Skip("a measurement that needs idle cores: select it with -registry-benchmark after a change of the registry (journal/consensus.md)")
 	}
 	// This process allocates for each post and emulated packet, and its collections would count as the stores' latency.
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))

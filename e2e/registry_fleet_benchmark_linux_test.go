@@ -91,7 +91,7 @@ func (b *registryBenchmark) readProcessCounters(node *localcluster.Node) [3]floa
 // TestRegistryFleetBenchmark is described in docs/registry.md. It only prints.
 func TestRegistryFleetBenchmark(t *testing.T) {
 	if *fleetDuration == 0 {
-		t.Skip("needs -registry-fleet-benchmark")
+		t.Skip("a measurement that needs idle cores: select it with -registry-fleet-benchmark after a change of the registry's clients (journal/registry-at-fleet-size.md)")
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	b := startRegistryBenchmark(t, func(node *localcluster.Node) {

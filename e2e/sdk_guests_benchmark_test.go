@@ -31,7 +31,7 @@ var guestLinks = map[string]link.Parameters{
 
 func skipUnlessMeasuringGuests(t *testing.T) {
 	if !*measuresGuests {
-		t.Skip("requires -measure-guests")
+		t.Skip("a measurement that needs idle cores: select it with -measure-guests after a change of guest playback (journal/guest-playback.md)")
 	}
 }
 

@@ -54,7 +54,7 @@ func startSlowProxy(t *testing.T, targetURL string, roundTripTime time.Duration)
 // TestMeasureSDKPublisher gives the figures of docs/publishing-sdk.md, as a viewer with the default delay sees them.
 func TestMeasureSDKPublisher(t *testing.T) {
 	if !*measuresPublisher {
-		t.Skip("requires -measure-publisher")
+		t.Skip("a measurement that needs idle cores: select it with -measure-publisher after a change of the publisher (journal/phone-publisher.md)")
 	}
 	const millisecond, phaseDuration = time.Millisecond, 6 * time.Second
 	for name, parameters := range map[string]link.Parameters{

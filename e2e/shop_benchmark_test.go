@@ -22,7 +22,7 @@ func (p shopPage) evaluateTime(format string, arguments ...any) int {
 // TestMeasureShop gives the figures of journal/example-shop.md. All pages read the same machine's clock.
 func TestMeasureShop(t *testing.T) {
 	if !*measuresShop {
-		t.Skip("-measure-shop is not set")
+		t.Skip("a measurement that needs idle cores: select it with -measure-shop after a change of the shop or the player (journal/example-shop.md)")
 	}
 	const waitForText = `new Promise((resolve) => new MutationObserver(() => document.body.textContent.includes(%q) && resolve(Date.now())).observe(feed, { subtree: true, childList: true }))`
 	shop := startShop(t)

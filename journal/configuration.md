@@ -29,9 +29,11 @@ it is billed as egress. `relay.internal_advertise` now defaults to `node.ip`.
 
 | Key | Gain | Why it is off |
 |---|---|---|
-| `gateway.plain_http` | No certificate. `dev` uses it, so that curl, ffmpeg and Chromium need no flags. | Requests carry bearer tokens. |
+| `gateway.plain_http`, `egress.plain_http` | No certificate. `dev` uses it, so that curl, ffmpeg and Chromium need no flags. | Requests carry bearer tokens. |
 | `admin.pprof` | Profiles of a live node. | Unauthenticated, and a profile costs CPU time. |
 | `relay.origin_only` | Viewer load cannot delay ingest. | The relay adds no viewer capacity. |
+| `relay.max_sessions_per_subject` | A shared token gets [a bounded number of streams](session-limit.md). | A backend may give many users one subject, such as all anonymous viewers. |
+| `egress.retention` | The storage stops growing. | A deleted recording cannot be restored. |
 | `testing` | Clock steps, slow disks, lost writes and store histories in the shipped binary. | It loses data by design. A build tag would have meant auditing another binary. |
 
 ## Loopback clusters

@@ -21,7 +21,9 @@ type hostFlags struct {
 	StartTime   time.Time `and:"hosts" placeholder:"TIME" help:"When the shows start, in RFC 3339 format."`
 	KeyDir      string    `and:"hosts" type:"existingdir" placeholder:"DIR" help:"Keys for region1, region2 and so on."`
 	RemoteShare float64   `default:"0.01" help:"Share of the viewers that may join at a relay of another host."`
-	SetClock    bool      `help:"Keep this machine's clock near the first host's throughout the run. Needs root."`
+	// SetClock keeps a drifting clock from making a run invalid. It is off because it changes the machine's time. Turn
+	// it on where nothing else synchronizes the machines. See journal/full-size.md.
+	SetClock bool `help:"Keep this machine's clock near the first host's throughout the run. Needs root."`
 }
 
 // buildPlan returns nil without --hosts.

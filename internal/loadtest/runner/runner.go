@@ -42,7 +42,9 @@ type Options struct {
 	ShrinkFactor float64
 	Seed         uint64
 	// Client is one of the record.Client constants.
-	Client    string
+	Client string
+	// UsesHTTP3 saves a new connection one round trip. It is off because a stock player learns of HTTP/3 only from its
+	// first answer. Turn it on to model a gateway with an HTTPS record in DNS. See journal/whep-first-frame.md.
 	UsesHTTP3 bool
 	// Directory receives the records, and the cluster's keys, logs and data.
 	Directory string
@@ -62,9 +64,11 @@ type Options struct {
 	HasBackgroundViewers bool
 	// WarmUp of 0 selects the scale's. Any other than that makes the run partial.
 	WarmUp time.Duration
-	// SaveProfiles writes CPU profiles of the relays and the generator.
+	// SaveProfiles writes CPU profiles of the relays and the generator. It is off because profiling takes CPU time from
+	// the run. Turn it on to find what a run spends. See journal/where-the-time-goes.md.
 	SaveProfiles bool
-	// SamplesCounters reads each node's metrics every second. A run with HostPlan always does.
+	// SamplesCounters reads each node's metrics every second. A run with HostPlan always does. It is off because the
+	// requests cost the nodes CPU time. Turn it on to see in which order things fail. See journal/fleet-collapse.md.
 	SamplesCounters bool
 	// Progress receives a line every few seconds and at each fault.
 	Progress io.Writer

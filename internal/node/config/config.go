@@ -131,14 +131,16 @@ type Relay struct {
 	MaxCacheMiB       int     `yaml:"max_cache_mib"`
 	// OriginOnly isolates publishers from viewer load. It is off because the relay then adds no
 	// viewer capacity; turn it on for dedicated ingest relays. See journal/configuration.md.
-	OriginOnly            bool          `yaml:"origin_only"`
-	ShardCount            int           `yaml:"shard_count"` // 0 lets the relay choose.
-	FanOut                int           `yaml:"fan_out"`
-	GSO                   bool          `yaml:"gso"`
-	DrainTimeout          time.Duration `yaml:"drain_timeout"`
-	SessionLifetime       time.Duration `yaml:"session_lifetime"`
-	TicketLifetime        time.Duration `yaml:"ticket_lifetime"`
-	MaxSessionsPerSubject int           `yaml:"max_sessions_per_subject"` // 0 is unlimited.
+	OriginOnly      bool          `yaml:"origin_only"`
+	ShardCount      int           `yaml:"shard_count"` // 0 lets the relay choose.
+	FanOut          int           `yaml:"fan_out"`
+	GSO             bool          `yaml:"gso"`
+	DrainTimeout    time.Duration `yaml:"drain_timeout"`
+	SessionLifetime time.Duration `yaml:"session_lifetime"`
+	TicketLifetime  time.Duration `yaml:"ticket_lifetime"`
+	// MaxSessionsPerSubject bounds the sharing of a token. It is 0, which is unlimited, because many users may have one
+	// subject; set it where each has their own, and access is worth money. See journal/configuration.md.
+	MaxSessionsPerSubject int `yaml:"max_sessions_per_subject"`
 }
 
 // Store configures the ticket store. Every role uses Addresses; only replicas use the rest.

@@ -15,7 +15,8 @@ type Egress struct {
 	Listen             Address `yaml:"listen"`
 	TLSCertificateFile string  `yaml:"tls_certificate_file,omitempty"`
 	TLSKeyFile         string  `yaml:"tls_key_file,omitempty"`
-	// PlainHTTP is off for the reason of Gateway.PlainHTTP. See journal/configuration.md.
+	// PlainHTTP needs no certificate. It is off because requests carry tokens; turn it on behind a
+	// proxy that terminates TLS, or on loopback. See journal/configuration.md.
 	PlainHTTP bool `yaml:"plain_http"`
 
 	// The storage is either Directory, or the bucket at S3URL.
@@ -23,7 +24,8 @@ type Egress struct {
 	S3URL     string `yaml:"s3_url,omitempty"`
 	S3Region  string `yaml:"s3_region,omitempty"`
 	S3KeyFile string `yaml:"s3_key_file,omitempty"`
-	// Retention is 0 by default, which deletes nothing, because a deleted recording cannot be restored.
+	// Retention bounds the storage. It is 0, which deletes nothing, because a deleted recording cannot be restored; set
+	// it once you know how long replays are needed. See journal/configuration.md.
 	Retention time.Duration `yaml:"retention"`
 	// Regions are those whose origins' shows this region records. By default it records all, so that none is missed.
 	Regions []string `yaml:"regions,omitempty"`

@@ -16,7 +16,8 @@ import (
 type Mutation [4]string
 
 // CheckMutations requires that the calling package's tests, with testArguments, fail under each mutation. That takes
-// minutes, so unless LIVERELAY_MUTATIONS is set it checks only that each mutation still matches the source.
+// minutes, so unless LIVERELAY_MUTATIONS is set it checks only that each mutation still matches the source. Set it
+// after a change of the rules or of their tests. See journal/consensus.md.
 func CheckMutations(t *testing.T, mutations []Mutation, testArguments ...string) {
 	for _, mutation := range mutations {
 		rule, path, original, replacement := mutation[0], mutation[1], mutation[2], mutation[3]
