@@ -149,6 +149,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [upgrade](upgrade.md): from 0.1.0 to today under load, and a rollback
 - [peers](peers.md): a fair comparison with SRS, MediaMTX and LiveKit
 - [results](results.md): every scenario run at full scale
+- [earlier-figures](earlier-figures.md): what the manual published up to release 0.3.1
 - [tests-without-fixes](tests-without-fixes.md): which regression tests fail without their fix
 
 ## Bugs

@@ -1,7 +1,7 @@
 # The SDK's publisher
 
 Sellers use phones, and the SDK could only play. The WHIP client already had reconnection and failover, but its encoders were fixed, and a change of address cost a session.
-[The manual](../docs/publishing-sdk.md#measurements) has the final figures and their method. Those below are from `BenchmarkUplinks`, with 8 seeds in the first row and 4 in the others.
+[The manual](../docs/benchmarks.md#publishing-from-an-app) has the final figures and their method. Those below are from `BenchmarkUplinks`, with 8 seeds in the first row and 4 in the others.
 
 ## One client
 

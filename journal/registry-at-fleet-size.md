@@ -67,7 +67,7 @@ A follower repeats its redirect every 2 s, which keeps the stream open, and has 
 | With an interval of 36 ms, which was then set back to 42 | p99 278 ms before the death. 17,651 posts failed, or 3.5 s of them. All from 5 s after it got 204, at 324 ms. |
 | All changes of this entry, on 32 cores with 0.6% steal time | p99 228 ms before the death. 7,717 posts failed, or 1.5 s of them, and 738 got 202. All from 5 s after it got 204, at 226 ms. The leader used 1.7 cores. |
 
-`TestRegistryBenchmark` then held 256 ms at p99 for 10 minutes on that machine ([figures](../docs/registry.md#measure-it)). In its earlier run with 23% steal time, posts took 1,679 ms until the leader's death, and 0.2% got 503.
+`TestRegistryBenchmark` then held 256 ms at p99 for 10 minutes on that machine ([figures](../docs/benchmarks.md#the-registry)). In its earlier run with 23% steal time, posts took 1,679 ms until the leader's death, and 0.2% got 503.
 Redemptions took 51 to 117 ms there, also before the first cue and without a voter. The difference is probably the machine's: that benchmark has 21 clients, which none of these changes concerns.
 
 ## Lost packets and pacing
