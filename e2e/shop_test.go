@@ -189,12 +189,17 @@ func TestShopSellsLotsInBrowser(t *testing.T) {
 		bidder.waitForText("<i>Shoes</i> · Sam · live")
 		bidder.waitForPlayback(".stage > video")
 	}
+	// A page takes the lot from the shop unless the show is live. Bob's always is, so his lots come only from cues.
+	requireNoError(t, bob.Run(`{
+		const parse = Response.prototype.json;
+		Response.prototype.json = function () { return parse.call(this).then((value) => (value?.lots ? { ...value, state: "live" } : value)); };
+	}`))
 
 	seller.submitForm("#lot", map[string]string{"title": "<u>Boots</u>", "price": "10", "seconds": "20"})
 	ann.pressButton("Bid $10")
-	bob.waitForText("$10 by <b>Ann</b>")
+	bob.waitForText("$10 by @<b>Ann</b>")
 	bob.pressButton("Bid $11")
-	ann.waitForScript(`/\$11 by .Bob. · \d+ s/.test(document.body.innerText)`)
+	ann.waitForScript(`/\$11 by @.Bob. · \d+ s/.test(document.body.innerText)`)
 
 	seller.submitForm("#invite", map[string]string{"name": "<s>Gus</s>"})
 	seller.waitForText("Remove <s>Gus</s> (invited)")
@@ -212,17 +217,17 @@ func TestShopSellsLotsInBrowser(t *testing.T) {
 	guest.Close()
 	ann.waitForScript(`!document.querySelector(".tiles li")`)
 
-	ann.waitForText("Sold to Bob for $11")
+	ann.waitForText("Sold to @Bob for $11")
 	bob.waitForText("Sold to you for $11")
 	bob.playClip("<u>Boots</u>", 15)
 
 	// The second lot outlasts the test, so the show's end closes it.
 	seller.submitForm("#lot", map[string]string{"title": "Sandals", "price": "20", "seconds": "300"})
 	bob.pressButton("Bid $20")
-	ann.waitForText("$20 by Bob")
+	ann.waitForText("$20 by @Bob")
 	shop.killRelays()
 	ann.pressButton("Bid $21")
-	bob.waitForText("$21 by <b>Ann</b>")
+	bob.waitForText("$21 by @<b>Ann</b>")
 	for _, bidder := range []shopPage{ann, bob} {
 		bidder.waitForPlayback(".stage > video")
 	}
@@ -236,12 +241,13 @@ func TestShopSellsLotsInBrowser(t *testing.T) {
 	bob.waitForPlayback(".stage:nth-child(2) > video")
 	requireNoError(t, bob.Run(`document.querySelector(".lot").textContent = "", feed.scrollTo(0, 0)`))
 	otherSeller.Close()
-	bob.waitForText("$21 by <b>Ann</b>")
+	bob.waitForText("$21 by @<b>Ann</b>")
 
 	seller.pressButton("End show")
 	ann.waitForText("Sold to you for $21")
-	bob.waitForText("Sold to <b>Ann</b> for $21")
+	bob.waitForText("Sold to @<b>Ann</b> for $21")
 	seller.waitForText("Go live")
 	ann.waitForText("<i>Shoes</i> · Sam · ended")
 	ann.playClip("Sandals", 1)
+	shop.signIn("/", map[string]string{"name": "Cy"}).waitForText("Sold to @<b>Ann</b> for $21") // No frame carries its cue any more.
 }

@@ -110,9 +110,13 @@ func (s *shop) signIn(c *call) (any, error) {
 }
 
 // checkText keeps a lot's title and bidder within a cue's 512 bytes, at up to 6 bytes of JSON for each character.
+// A separator or a directional control in a name could reverse the price that follows it.
 func checkText(field, text string, maxLength int) error {
-	if strings.TrimSpace(text) == "" || utf8.RuneCountInString(text) > maxLength || strings.ContainsFunc(text, unicode.IsControl) {
-		return refuse(http.StatusBadRequest, "The %s must be one line of 1 to %d characters.", field, maxLength)
+	isControl := func(character rune) bool {
+		return unicode.In(character, unicode.Cc, unicode.Zl, unicode.Zp, unicode.Bidi_Control)
+	}
+	if strings.TrimSpace(text) == "" || utf8.RuneCountInString(text) > maxLength || strings.ContainsFunc(text, isControl) {
+		return refuse(http.StatusBadRequest, "The %s must be one line of 1 to %d characters, without control characters.", field, maxLength)
 	}
 	return nil
 }

@@ -27,6 +27,7 @@ type lot struct {
 	Bidder   string `json:"bidder"`
 	BidderID string `json:"bidder_id"`
 	ClosesAt int64  `json:"closes_at"` // Unix milliseconds. Pages compare it with the relays' clock.
+	opensAt  int64
 }
 
 func (s *show) findOpenLot() *lot {
@@ -52,7 +53,7 @@ func (s *shop) openLot(c *call) (any, error) {
 	}
 	opened := lot{
 		Number: len(c.show.lots) + 1, Title: c.input.Title, State: "open", Price: c.input.Price, MinBid: c.input.Price,
-		ClosesAt: time.Now().Add(time.Duration(c.input.Seconds) * time.Second).UnixMilli(),
+		opensAt: time.Now().UnixMilli(), ClosesAt: time.Now().Add(time.Duration(c.input.Seconds) * time.Second).UnixMilli(),
 	}
 	c.show.lots = append(c.show.lots, opened)
 	s.postCue(c.show, opened, "open")
@@ -100,7 +101,7 @@ func (s *shop) closeLot(show *show, lot *lot) {
 	if lot.BidderID == "" {
 		lot.State = "unsold"
 	}
-	if lot.State == "sold" { // Without a key, no later cue replaces the clip's end, and the recorder uploads it early.
+	if lot.State == "sold" { // After a cue without a key, the recorder uploads the clip's end early.
 		s.enqueuePost(show, post{path: "/cues", body: map[string]any{"id": fmt.Sprintf("lot-%d-sold", lot.Number), "data": *lot, "ttl_seconds": 60}})
 	}
 	s.postCue(show, *lot, "closed")
@@ -112,7 +113,8 @@ func (s *shop) postCue(show *show, lot lot, event string) {
 	s.enqueuePost(show, post{path: "/cues", body: cue, isBid: lot.State == "open" && lot.BidderID != ""})
 }
 
-// getClip returns the URL of an MP4 file from the lot's first cue to its last.
+// getClip returns the URL of an MP4 file of the lot. Its bounds are times, because the recording lacks a cue that was
+// replaced before the seller's next frame, or that no frame has followed.
 func (s *shop) getClip(c *call) (any, error) {
 	s.mutex.Lock()
 	lots, afterEnd := slices.Clone(c.show.lots), c.show.afterEnd
@@ -146,8 +148,12 @@ func (s *shop) getClip(c *call) (any, error) {
 	}
 	for _, recording := range slices.Backward(list.Recordings) { // A seller who is away for a minute starts another.
 		if recording.StartTime.UnixMilli() < lots[index].ClosesAt {
-			return fmt.Sprintf("%s/%s/clip.mp4?start=lot-%d-open&end=lot-%[3]d-sold&token=%s", url, recording.ID, lots[index].Number, token), nil
+			return fmt.Sprintf("%s/%s/clip.mp4?start=%s&end=%s&token=%s", url, recording.ID, formatTime(lots[index].opensAt), formatTime(lots[index].ClosesAt), token), nil
 		}
 	}
 	return nil, refuse(http.StatusNotFound, "The lot has no recording yet.")
+}
+
+func formatTime(unixMilliseconds int64) string {
+	return time.UnixMilli(unixMilliseconds).UTC().Format(time.RFC3339Nano)
 }

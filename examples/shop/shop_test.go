@@ -68,14 +68,19 @@ func (s *testShop) RoundTrip(request *http.Request) (*http.Response, error) {
 // requireStatus replaces SHOW in endpoint, and returns the answer if it is a JSON object.
 func (s *testShop) requireStatus(expected int, session, endpoint, body string) (answer map[string]any) {
 	s.t.Helper()
+	_ = json.Unmarshal(s.requireBody(expected, session, endpoint, body), &answer)
+	return answer
+}
+
+func (s *testShop) requireBody(expected int, session, endpoint, body string) []byte {
+	s.t.Helper()
 	method, target, _ := strings.Cut(strings.Replace(endpoint, "SHOW", "/api/shows/"+s.show, 1), " ")
 	request, response := httptest.NewRequest(method, target, strings.NewReader(body)), httptest.NewRecorder()
 	request.Header.Set("Authorization", "Bearer "+session)
 	if s.newHandler().ServeHTTP(response, request); response.Code != expected {
 		s.t.Fatalf("%s %s: status = %d, expected %d: %s", endpoint, body, response.Code, expected, response.Body)
 	}
-	_ = json.Unmarshal(response.Body.Bytes(), &answer)
-	return answer
+	return response.Body.Bytes()
 }
 
 func (s *testShop) createSession(name, password string) string {
@@ -177,6 +182,29 @@ func TestClipIsSignedInASecondAfterTheEnd(t *testing.T) {
 		s.requirePostsAfter(0, "lot-1-open", "lot-1-bid-10", "lot-1-sold", "lot-1-closed", "end")
 		if elapsed := time.Since(s.outageEnd); elapsed < time.Second {
 			s.t.Errorf("the clip came %v after the end was possible, expected at least 1s", elapsed)
+		}
+	})
+}
+
+func TestClipNeedsNoCueInTheRecording(t *testing.T) {
+	runShop(t, func(s *testShop) {
+		s.cluster.EgressURL = "http://egress"
+		time.Sleep(250 * time.Millisecond)
+		s.openTestLot()
+		time.Sleep(9 * time.Second)
+		s.requireBid(200, s.ann, 10)
+		time.Sleep(time.Minute)
+		const expected = `clip.mp4?start=2000-01-01T00:00:00.25Z\u0026end=2000-01-01T00:00:14.25Z\u0026`
+		if url := s.requireBody(200, s.ann, "GET SHOW/lots/1/clip", ""); !strings.Contains(string(url), expected) {
+			s.t.Errorf("url = %s, expected %s in it", url, expected)
+		}
+	})
+}
+
+func TestNameCannotReorderTheTextAroundIt(t *testing.T) {
+	runShop(t, func(s *testShop) {
+		for name, expected := range map[string]int{`\u2069\u202e`: 400, `a\u2067`: 400, `a\u2028b`: 400, `a\u2029b`: 400, `a\nb`: 400, `\u05d3\u05df`: 200, `a\u200db`: 200} {
+			s.requireStatus(expected, "", "POST /api/sessions", `{"name": "`+name+`"}`)
 		}
 	})
 }

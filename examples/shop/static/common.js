@@ -49,7 +49,7 @@ export async function signIn() {
 /** `serverTime` is the relays' time, because the device's clock may be wrong. @param {Lot | undefined} lot @param {number | undefined} serverTime */
 export function describeLot(lot, serverTime) {
   if (!lot) return "";
-  const bidder = lot.bidder_id === user?.id ? "you" : `\u2068${lot.bidder}\u2069`; // Isolates right-to-left text.
+  const bidder = lot.bidder_id === user?.id ? "you" : `@\u2068${lot.bidder}\u2069`; // Marks a name such as "you", and isolates right-to-left text.
   if (lot.state !== "open") return `${lot.title}\n${lot.state === "sold" ? `Sold to ${bidder} for $${lot.price}` : "Not sold"}`;
   const seconds = Math.ceil((lot.closes_at - (serverTime ?? NaN)) / 1000);
   return `${lot.title}\n$${lot.price} ${lot.bidder ? `by ${bidder}` : "to start"} · ${seconds > 0 ? `${seconds} s` : "…"}`;

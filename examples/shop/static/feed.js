@@ -17,7 +17,7 @@ class Slide {
   /** In slides from the one on screen. */
   distance = Infinity;
   /** @type {import("./common.js").Show | undefined} */ show;
-  /** From the latest cue, and so in step with the picture. @type {import("./common.js").Lot | undefined} */ lot;
+  /** From the latest cue, and so in step with the picture, unless the seller is away. @type {import("./common.js").Lot | undefined} */ lot;
   /** The answer to this user's latest bid, which comes before its cue. @type {import("./common.js").Lot | undefined} */ ownBid;
   /** @type {Player | undefined} */ player;
 
@@ -42,6 +42,8 @@ class Slide {
     const sales = show.lots.filter(({ state }) => state === "sold").reverse();
     updateButtons(findElement(".clips", this.stage), sales.map(({ number, title }) => [`${number}`, `▶ ${title}`, () => playClip(this.id, number)]));
     this.updatePlayer();
+    if (show.state !== "live") this.lot = show.lots.at(-1); // Cues need the seller's frames.
+    this.renderLot();
     if (!show.thumbnail || this.player?.state === "connected") return;
     const image = Object.assign(new Image(), { src: show.thumbnail }); // Loading it first avoids a blank slide.
     image.onload = () => (this.stage.style.backgroundImage = `url("${image.src}")`);
