@@ -92,7 +92,10 @@ func (l *Log) Import(
 	for _, entry := range entries {
 		entriesByShow[entry.Show] = append(entriesByShow[entry.Show], entry)
 	}
-	var parts []state.ImportedShow
+	parts, err := readReplacements(l.directory)
+	if err != nil {
+		logger.Warn("cannot read "+originsName+"; the other stores' copies supply it", "directory", l.directory, "error", err)
+	}
 	for show, entries := range entriesByShow {
 		parts = append(parts, convertShow(show, entries, now)...)
 	}

@@ -112,11 +112,38 @@ type ImportedShow struct {
 	// Cues include the expired ones, for their IDs.
 	Cues []cue.Cue `cbor:"2,keyasint,omitempty"`
 	// Latest is the event with the highest sequence, or zero. Events need only Type, Time, Sequence and Reason.
-	Latest      Event   `cbor:"3,keyasint,omitzero"`
-	Undelivered []Event `cbor:"4,keyasint,omitempty"`
+	Latest      Event        `cbor:"3,keyasint,omitzero"`
+	Undelivered []Event      `cbor:"4,keyasint,omitempty"`
+	Replacement *Replacement `cbor:"5,keyasint,omitzero"`
+}
+
+// Replacement has the tokens that publishers up to Successor have replaced. They may have been connected until ExitTime.
+type Replacement struct {
+	Tokens    []succession.TokenDigest `cbor:"1,keyasint"`
+	Successor succession.PublisherID   `cbor:"2,keyasint"`
+	ExitTime  int64                    `cbor:"3,keyasint"`
+}
+
+// importedIssueTime is the TokenIssuedAt of an imported publisher, so that an end covers it only by its ID.
+const importedIssueTime = math.MaxInt64
+
+func (s *State) importReplacement(sh *show, replacement Replacement) {
+	for index, token := range replacement.Tokens {
+		replaced := succession.Publisher{ID: replacement.Successor - succession.PublisherID(index+1), Token: token, TokenIssuedAt: importedIssueTime}
+		if sh.End.Covers(replaced) {
+			continue
+		}
+		if sh.findPublisher(replaced.ID) == nil {
+			sh.addPublisher(publisher{Publisher: replaced, IsWaiting: true})
+		}
+		sh.recordExit(replaced.ID, min(replacement.ExitTime, s.Time))
+	}
 }
 
 func (s *State) importShow(sh *show, imported ImportedShow) {
+	if imported.Replacement != nil {
+		s.importReplacement(sh, *imported.Replacement)
+	}
 	for _, c := range slices.SortedFunc(slices.Values(imported.Cues), cue.Compare) {
 		_, isUsed := s.usedIDs.find(s.Time, hashID(sh.Name, c.ID))
 		if !isUsed && !slices.ContainsFunc(sh.Cues, func(other cue.Cue) bool { return other.ID == c.ID }) {
@@ -132,12 +159,13 @@ func (s *State) importShow(sh *show, imported ImportedShow) {
 		return
 	}
 	sh.Sequence = latest.Sequence
-	if len(sh.Publishers) > 0 && sh.State != control.ShowStateNotStarted {
+	hasReport := slices.ContainsFunc(sh.Publishers, func(p publisher) bool { return p.TokenIssuedAt != importedIssueTime })
+	if hasReport && sh.State != control.ShowStateNotStarted {
 		s.setState(sh, sh.State, sh.Reason) // The registry's own state is newer, and needs the highest sequence.
 		return
 	}
 	// Only an end that follows the event concerns its show, and not one of an earlier show of the name.
-	sh.Live = succession.Publisher{ID: succession.PublisherID(latest.Time * millisecond), TokenIssuedAt: math.MaxInt64}
+	sh.Live = succession.Publisher{ID: succession.PublisherID(latest.Time * millisecond), TokenIssuedAt: importedIssueTime}
 	sh.State, sh.Reason, sh.ExitTime = control.ShowStateHostReconnecting, "", s.Time
 	switch {
 	case latest.Type == FormatEventType(control.ShowStateEnded):

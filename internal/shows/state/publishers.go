@@ -46,6 +46,11 @@ func (sh *show) findPublisher(id succession.PublisherID) *publisher {
 	return nil
 }
 
+func (sh *show) addPublisher(added publisher) {
+	sh.Publishers = append(sh.Publishers, added)
+	slices.SortFunc(sh.Publishers, func(a, b publisher) int { return cmp.Compare(a.ID, b.ID) })
+}
+
 func (sh *show) findConnection(id succession.ConnectionID) *connection {
 	if index := slices.IndexFunc(sh.Connections, func(c connection) bool { return c.Connection == id }); index >= 0 {
 		return &sh.Connections[index]
@@ -64,8 +69,7 @@ func (s *State) applyReport(sh *show, session SessionID, report succession.Repor
 	isEnded, isNew := sh.End.Covers(report.Publisher), sh.findPublisher(report.Publisher.ID) == nil
 	if isNew && !isEnded {
 		s.forgetPublishers(sh)
-		sh.Publishers = append(sh.Publishers, publisher{Publisher: report.Publisher})
-		slices.SortFunc(sh.Publishers, func(a, b publisher) int { return cmp.Compare(a.ID, b.ID) })
+		sh.addPublisher(publisher{Publisher: report.Publisher})
 	}
 	// These two cases are shows that were on air only while their origin had no contact with the registry.
 	switch {

@@ -56,7 +56,7 @@ func makeRandomLog(t testing.TB, seed uint64, count int) (entries []logEntry) {
 			{Show: show, Patch: &shows.SettingsPatch{PresentationDelayMillis: new(400 * pick(2)), Record: new(pick(2) == 0)}},
 			{CloseSession: id}, {ExpireSession: id}, {Suspect: &Suspicion{show, id, number - uint64(pick(3))}}, {PostEvent: &event},
 			{AcknowledgeEvents: []Serial{Serial(r.now), 0}},
-			{Import: []ImportedShow{{show, []cue.Cue{added}, event, []Event{event}}}},
+			{Import: []ImportedShow{{show, []cue.Cue{added}, event, []Event{event}, nil}}},
 		}
 		command := []Command{{Reports: &batch}, {Reports: &batch}, {AdvanceTime: true}, commands[pick(len(commands))]}[pick(4)]
 		entries = append(entries, logEntry{r.now, Encode(command)})
