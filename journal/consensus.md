@@ -109,7 +109,7 @@ Stores without a voter slow down as much as those with one, and the figures foll
 The control shares the disk with all five voters. That disk's share is not isolated from the steal time. In the runs of 60 s, the load adds 0.4 ms without any disk, and 0 to 1.8 ms with it.
 Those runs end before the first snapshot, so a run with a disk for each store is still due.
 
-A second run of 10 minutes, whose figures are in [registry.md](../docs/benchmarks.md#the-registry), missed the goal for posts in its long steady phase. Redemptions took 58 ms at p99 before its first cue,
+A second run of 10 minutes, whose figures are in [benchmarks.md](../docs/benchmarks.md#the-registry), missed the goal for posts in its long steady phase. Redemptions took 58 ms at p99 before its first cue,
 so the machine was disturbed. The benchmark does not record when within a phase, so the run does not prove that this was the only cause.
 
 ## Split votes

@@ -1,7 +1,7 @@
 # Playing guests in the SDK
 
 A guest is a [linked show](guests.md), so a phone has up to five sessions on one link, one speaker and one screen. All figures are from the tests
-`TestMeasureGuest...` in `e2e`, with six clusters at a time on four shared cores of a 2.8 GHz Xeon. [docs/guests.md](../docs/benchmarks.md#guests-in-the-sdk) has the final ones.
+`TestMeasureGuest...` in `e2e`, with six clusters at a time on four shared cores of a 2.8 GHz Xeon. [benchmarks.md](../docs/benchmarks.md#guests-in-the-sdk) has the final ones.
 
 ## One Viewer per guest
 
