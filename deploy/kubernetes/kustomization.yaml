@@ -10,10 +10,10 @@ configMapGenerator:
 images:
   - name: liverelay
     newName: registry.example.com/liverelay
-    newTag: "0.1.0"
+    newTag: VERSION
   - name: liverelay-ingest
     newName: registry.example.com/liverelay-ingest
-    newTag: "0.1.0"
+    newTag: VERSION
 patches:
   - path: pod-patch.yaml
     target: {group: apps, name: "store|relay|gateway|egress"}
