@@ -140,8 +140,9 @@ func TestOrderIsCheckedOnEachReplicasOwnClock(t *testing.T) {
 		e, safety := newEvidence(t), NewSafety()
 		e.Host = 1
 		e.run.Hosts = make([]record.Host, 2)
+		e.run.Hosts[1].ClockBounds, e.region.hosts = make([][]record.ClockBound, 6), [...]int{3, 4, 5}
 		for replicaIndex, offset := range offsets {
-			e.run.Hosts[1].ClockBounds[replicaIndex] = []record.ClockBound{
+			e.run.Hosts[1].ClockBounds[e.region.hosts[replicaIndex]] = []record.ClockBound{
 				{Start: -time.Minute, Latest: e.run.StartTime.Add(offset + time.Second)},
 				{Latest: e.run.StartTime.Add(offset)},
 				{Start: 10 * time.Second, Latest: e.run.StartTime.Add(offset + time.Second)},

@@ -26,13 +26,17 @@ type grant struct {
 
 // deadline is a time on an observer's clock.
 type deadline struct {
-	clocks record.StoreClocks
-	time   time.Duration
+	run          *record.Run
+	observerHost int
+	time         time.Duration
 }
 
 // isCertainlyAfter reports whether the grant came after limit, for any offset that the clocks can have had.
-func (g grant) isCertainlyAfter(limit deadline) bool {
-	timeZero := limit.clocks[g.replicaIndex]
+func (r *regionStore) isCertainlyAfter(g grant, limit deadline) bool {
+	if limit.run == nil {
+		return false
+	}
+	timeZero := limit.run.FindStoreClock(limit.observerHost, r.hosts[g.replicaIndex], limit.time)
 	return !timeZero.IsZero() && g.Time.After(timeZero.Add(limit.time))
 }
 
@@ -41,6 +45,7 @@ type regionStore struct {
 	grants    map[ids.SessionID][]grant
 	disks     [store.ReplicaCount]*replica.Snapshot // Nil if the directory does not exist.
 	wasErased [store.ReplicaCount]bool
+	hosts     [store.ReplicaCount]int
 }
 
 // readStores returns the evidence by region.
@@ -57,6 +62,7 @@ func readStores(runDirectory string, run *record.Run) (map[int]*regionStore, err
 			stores[node.Region] = &regionStore{grants: map[ids.SessionID][]grant{}}
 		}
 		region, replicaIndex := stores[node.Region], node.Replica-1
+		region.hosts[replicaIndex] = node.Host
 		history, err := replica.ReadHistory(filepath.Join(runDirectory, node.HistoryFile))
 		if err != nil {
 			return nil, fmt.Errorf("read history of %s: %w", node.Name, err)
@@ -82,7 +88,7 @@ func (r *regionStore) hasIssueQuorum(window record.TicketWindow, limit deadline)
 	var matches []grant
 	for _, candidate := range r.grants[window.Session] {
 		if candidate.ThroughEpoch < window.LastEpoch || candidate.Expiry < window.Expiry.Unix() ||
-			candidate.ReplicaGeneration != window.StoreGeneration || candidate.isCertainlyAfter(limit) {
+			candidate.ReplicaGeneration != window.StoreGeneration || r.isCertainlyAfter(candidate, limit) {
 			continue
 		}
 		if slices.ContainsFunc(matches, func(match grant) bool { return match.replicaIndex != candidate.replicaIndex }) {
@@ -98,7 +104,7 @@ func (r *regionStore) hasIssueQuorum(window record.TicketWindow, limit deadline)
 func (r *regionStore) findRedemptionQuorums(ticket sessionEpoch, limit deadline) map[uint64]*replica.HistoryEntry {
 	quorums := map[uint64]*replica.HistoryEntry{}
 	grants := slices.DeleteFunc(slices.Clone(r.grants[ticket.session]), func(g grant) bool {
-		return !g.IsRedemption() || g.Epoch != ticket.epoch || g.isCertainlyAfter(limit)
+		return !g.IsRedemption() || g.Epoch != ticket.epoch || r.isCertainlyAfter(g, limit)
 	})
 	for index, second := range grants {
 		for _, first := range grants[:index] {

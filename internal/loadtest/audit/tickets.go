@@ -16,7 +16,7 @@ func (s *Safety) checkIssues(run *record.Run, observations []*record.Observation
 			check.CheckedCount++
 			var hasQuorum, isOnDisks bool
 			for _, region := range stores {
-				if region.hasIssueQuorum(window, deadline{run.FindStoreClocks(observation.Host, window.Time), window.Time}) {
+				if region.hasIssueQuorum(window, deadline{run, observation.Host, window.Time}) {
 					expected := protocol.Record{IssuedEpoch: window.LastEpoch, Expiry: window.Expiry.Unix()}
 					hasQuorum, isOnDisks = true, region.isOnQuorumOfDisks(window.Session, window.StoreGeneration, expected)
 				}
@@ -63,10 +63,10 @@ func (s *Safety) checkRedemptions(run *record.Run, observations []*record.Observ
 	}
 }
 
-// timedApproval is an approval with the clocks of its observer.
+// timedApproval is an approval with the deadline for its grants.
 type timedApproval struct {
 	record.Approval
-	clocks record.StoreClocks
+	limit deadline
 }
 
 // groupApprovals returns, for each ticket, the earliest approval of each connection.
@@ -74,7 +74,7 @@ func groupApprovals(run *record.Run, observations []*record.Observation) map[ses
 	approvals := map[sessionEpoch][]timedApproval{}
 	for _, observation := range observations {
 		for _, observed := range observation.Approvals {
-			approval := timedApproval{observed, run.FindStoreClocks(observation.Host, observed.Time)}
+			approval := timedApproval{observed, deadline{run, observation.Host, observed.Time}}
 			if approval.Kind != record.AttemptResume {
 				continue
 			}
@@ -96,7 +96,7 @@ func (s *Safety) checkApproval(approval timedApproval, region *regionStore) {
 	check, ticket := &s.resumeWithoutQuorum, sessionEpoch{approval.Session, approval.Epoch}
 	check.CheckedCount++
 	if region != nil {
-		for _, granted := range region.findRedemptionQuorums(ticket, deadline{approval.clocks, approval.Time}) {
+		for _, granted := range region.findRedemptionQuorums(ticket, approval.limit) {
 			if !region.isOnQuorumOfDisks(ticket.session, granted.Generation, protocol.Record{RedeemedEpoch: ticket.epoch, Expiry: granted.SessionExpiry}) {
 				check.addViolations(1, "the redemption of %v is on fewer than two disks", ticket)
 			}

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/loadtest/record"
-	"github.com/liverelay/liverelay/internal/store"
 )
 
 const (
@@ -68,7 +67,7 @@ func (m *ClockMonitor) Stop() {
 
 func (m *ClockMonitor) sendProbes() {
 	for ticks := time.Tick(clockProbeInterval); ; {
-		for _, host := range m.plan.Hosts[:min(len(m.plan.Hosts), store.ReplicaCount)] {
+		for _, host := range m.plan.Hosts[:m.plan.CountStoreHosts()] {
 			var probe [clockProbeSize]byte
 			binary.BigEndian.PutUint64(probe[:], uint64(time.Since(m.startTime)))
 			// A failed send is a lost probe.
@@ -122,14 +121,14 @@ func (m *ClockMonitor) ReadReference(now time.Time) time.Time { return m.referen
 // Describe adds the readings to host, after Stop. timeZero is the run's time 0 on this host.
 func (m *ClockMonitor) Describe(host *record.Host, timeZero time.Time) {
 	var roundTrips []time.Duration
-	for replicaIndex := range host.ClockBounds {
-		storeHost := m.plan.StoreHost(replicaIndex)
+	host.ClockBounds = make([][]record.ClockBound, m.plan.CountStoreHosts())
+	for storeHost := range host.ClockBounds {
 		samples := m.samples[storeHost]
 		if len(samples) == 0 {
 			host.AddProblem("has no reading of the clock of host %d", storeHost)
 			continue
 		}
-		host.ClockBounds[replicaIndex] = listClockBounds(samples, timeZero)
+		host.ClockBounds[storeHost] = listClockBounds(samples, timeZero)
 		for _, sample := range samples {
 			roundTrips = append(roundTrips, sample.getRoundTrip())
 			if !sample.sendTime.Before(m.plan.StartTime) {

@@ -41,7 +41,7 @@ func TestStoreClockIsATightUpperBound(t *testing.T) {
 		monitor := ClockMonitor{plan: &Plan{Hosts: make([]Host, 1)}, samples: map[int][]clockSample{0: samples}}
 		var host record.Host
 		monitor.Describe(&host, start)
-		offset := (&record.Run{Hosts: []record.Host{host}}).FindStoreClocks(0, 10*time.Second)[2].Sub(start)
+		offset := (&record.Run{Hosts: []record.Host{host}}).FindStoreClock(0, 0, 10*time.Second).Sub(start)
 		if offset != test.expected || len(host.Problems) != test.expectedProblemCount {
 			t.Errorf("%s: offset = %v with problems %q, expected %v", name, offset, host.Problems, test.expected)
 		}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/liverelay/liverelay/internal/access/auth"
 	"github.com/liverelay/liverelay/internal/loadtest/scenario"
+	"github.com/liverelay/liverelay/internal/store"
 )
 
 // Host is one line of the host list.
@@ -81,8 +82,17 @@ func (p *Plan) ListAddresses() (addresses []netip.Addr) {
 	return addresses
 }
 
-// StoreHost returns the host of the replica with replicaIndex, in every region.
-func (p *Plan) StoreHost(replicaIndex int) int { return replicaIndex % len(p.Hosts) }
+// CountStoreHosts returns how many of the first hosts run stores: those before the first with a weight, and at least one
+// for each replica of a region.
+func (p *Plan) CountStoreHosts() int {
+	leadingCount := slices.IndexFunc(p.Hosts, func(host Host) bool { return host.Weight > 0 })
+	return min(max(leadingCount, store.ReplicaCount), len(p.Hosts))
+}
+
+// GetStoreHost returns the host of a replica. Both indexes count from 0.
+func (p *Plan) GetStoreHost(regionIndex, replicaIndex int) int {
+	return (regionIndex*store.ReplicaCount + replicaIndex) % p.CountStoreHosts()
+}
 
 // Region lists the hosts of one region's nodes. Its numbers are indexes into Plan.Hosts.
 type Region struct {

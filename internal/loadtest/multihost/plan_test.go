@@ -62,6 +62,19 @@ func TestHostsAreAssignedByShareAndWeight(t *testing.T) {
 	}
 }
 
+func TestStoresSpreadOverTheLeadingHostsWithoutWeight(t *testing.T) {
+	for leadingCount, expected := range map[int][]int{0: {0, 1, 2, 0, 1, 2}, 3: {0, 1, 2, 0, 1, 2}, 4: {0, 1, 2, 3, 0, 1}, 7: {0, 1, 2, 3, 4, 5}} {
+		plan := Plan{Hosts: append(make([]Host, leadingCount), Host{Weight: 1}, Host{}, Host{Weight: 1})}
+		var storeHosts []int
+		for index := range expected {
+			storeHosts = append(storeHosts, plan.GetStoreHost(index/3, index%3))
+		}
+		if !slices.Equal(storeHosts, expected) {
+			t.Errorf("%d leading hosts: store hosts = %v, expected %v", leadingCount, storeHosts, expected)
+		}
+	}
+}
+
 func listNoTargets(int) []int { return nil }
 
 func TestFaultTargetsGoToDifferentHosts(t *testing.T) {

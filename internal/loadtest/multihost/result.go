@@ -20,7 +20,7 @@ const (
 	// ResultPattern matches the names of the results. Each is a Zstandard stream of two gob values: resultVersion
 	// and a result.
 	ResultPattern = "host-*.result"
-	resultVersion = 4
+	resultVersion = 5
 	// fingerprintSize makes two of a million keys seem equal in 1 of 37 million runs. It hides no reuse.
 	fingerprintSize = 8
 	// compressionWindow spans a replica's history and disk, which name the same sessions.

@@ -5,8 +5,6 @@ import (
 	"net/netip"
 	"sort"
 	"time"
-
-	"github.com/liverelay/liverelay/internal/store"
 )
 
 // Host is one machine of a run across several. Until a merge, a host's records have only the Address and Weight of
@@ -19,39 +17,35 @@ type Host struct {
 	// Problems make the run invalid. Each continues a sentence that starts with the host's name.
 	Problems  []string
 	Generator Generator
-	// ClockBounds ascend by Start for each replica. They are empty for one whose clock the host could not read.
-	ClockBounds [store.ReplicaCount][]ClockBound
+	// ClockBounds ascend by Start for each host of stores. They are empty for one whose clock the host could not read.
+	ClockBounds [][]ClockBound
 	// ClockError is the largest difference from the clock of a store's host, and RoundTripP99 is to those hosts.
 	ClockError, RoundTripP99 time.Duration
 }
 
-// ClockBound describes a replica's clock from Start until the next bound. Extrapolated from there, the clock showed at
+// ClockBound describes another host's clock from Start until the next bound. Extrapolated from there, the clock showed at
 // most Latest at the host's time 0, and at least Width less.
 type ClockBound struct {
 	Start, Width time.Duration
 	Latest       time.Time
 }
 
-// StoreClocks has, for each replica, the latest time that its clock can have shown at an observer's time 0.
-type StoreClocks [store.ReplicaCount]time.Time
-
 // AddProblem appends to Problems.
 func (h *Host) AddProblem(format string, arguments ...any) {
 	h.Problems = append(h.Problems, fmt.Sprintf(format, arguments...))
 }
 
-// FindStoreClocks returns the StoreClocks of the host with hostIndex, for an observation at offset.
-func (r *Run) FindStoreClocks(hostIndex int, offset time.Duration) StoreClocks {
+// FindStoreClock returns the latest time that the clock of storeHost can have shown at time 0 of observerHost, for an
+// observation at offset. It is zero if the observer could not read that clock.
+func (r *Run) FindStoreClock(observerHost, storeHost int, offset time.Duration) time.Time {
 	if len(r.Hosts) == 0 {
-		timeZero := r.findLatestWallTime(offset).Add(-offset)
-		return StoreClocks{timeZero, timeZero, timeZero}
+		return r.findLatestWallTime(offset).Add(-offset)
 	}
-	var clocks StoreClocks
-	for replicaIndex, bounds := range r.Hosts[hostIndex].ClockBounds {
-		if len(bounds) > 0 {
-			nextIndex := sort.Search(len(bounds), func(index int) bool { return bounds[index].Start > offset })
-			clocks[replicaIndex] = bounds[max(nextIndex-1, 0)].Latest
-		}
+	boundsByHost := r.Hosts[observerHost].ClockBounds
+	if storeHost >= len(boundsByHost) || len(boundsByHost[storeHost]) == 0 {
+		return time.Time{}
 	}
-	return clocks
+	bounds := boundsByHost[storeHost]
+	nextIndex := sort.Search(len(bounds), func(index int) bool { return bounds[index].Start > offset })
+	return bounds[max(nextIndex-1, 0)].Latest
 }

@@ -10,7 +10,7 @@ func TestStoreClocksFollowWallClockSteps(t *testing.T) {
 		{Time: 0}, {Time: 100}, {Time: 200, Drift: 10}, {Time: 300, Drift: -5}, {Time: 400, Drift: -5},
 	}}
 	for offset, expected := range map[time.Duration]time.Duration{-50: 0, 50: 0, 150: 10, 250: 10, 350: -5, 450: -5} {
-		if drift := run.FindStoreClocks(0, offset)[0].Sub(run.StartTime); drift != expected {
+		if drift := run.FindStoreClock(0, 0, offset).Sub(run.StartTime); drift != expected {
 			t.Errorf("drift at %v = %v, expected %v", offset, drift, expected)
 		}
 	}

@@ -87,7 +87,7 @@ func summarizeHosts(merged *multihost.Merged) RunSummary {
 
 // listClockBoundWidths returns the widths in ascending order.
 func listClockBoundWidths(host *record.Host) (widths []time.Duration) {
-	for _, bound := range slices.Concat(host.ClockBounds[:]...) {
+	for _, bound := range slices.Concat(host.ClockBounds...) {
 		widths = append(widths, bound.Width)
 	}
 	slices.Sort(widths)

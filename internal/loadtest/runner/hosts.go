@@ -29,17 +29,17 @@ func (e *execution) planHosts(options *localcluster.Options) error {
 	if err != nil {
 		return err
 	}
-	regionsByName := map[string]multihost.Region{}
+	regionIndexes := map[string]int{}
 	for index, region := range regions {
 		options.Regions[index].GatewayCount = max(len(region.Hosts), e.scale.Zones)
 		options.Regions[index].OriginCount = e.countOrigins(index+1, len(region.Hosts))
-		regionsByName[options.Regions[index].Name] = region
+		regionIndexes[options.Regions[index].Name] = index
 	}
 	pickHost := func(node *localcluster.Node, index int) int {
-		region := regionsByName[node.Region]
+		region := regions[regionIndexes[node.Region]]
 		switch {
 		case node.Role == config.RoleStore:
-			return plan.StoreHost(index)
+			return plan.GetStoreHost(regionIndexes[node.Region], index)
 		case node.Role == config.RoleGateway || node.Config.Relay.OriginOnly:
 			return region.Hosts[index%len(region.Hosts)]
 		default:
