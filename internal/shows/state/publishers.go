@@ -73,8 +73,9 @@ func (s *State) applyReport(sh *show, session SessionID, report succession.Repor
 	}
 	// These two cases are shows that were on air only while their origin had no contact with the registry.
 	switch {
-	case isEnded && sh.State == control.ShowStateNotStarted && report.StatusTime != 0:
+	case isEnded && report.StatusTime != 0 && sh.lacksEvents(report.Publisher):
 		sh.Live = report.Publisher
+		s.setState(sh, control.ShowStateLive, "")
 		s.setState(sh, control.ShowStateEnded, ReasonOperator)
 	case isNew && !isEnded && sh.Source == 0 && sh.State != control.ShowStateLive &&
 		report.Status >= succession.StatusSilent && report.StatusTime > sh.ExitTime && report.ExitReason != succession.ExitLimit:
@@ -106,6 +107,14 @@ func (s *State) applyReport(sh *show, session SessionID, report succession.Repor
 		exitTime := min(max(report.StatusTime, s.Time-connectionTimeout), s.Time)
 		sh.removeConnections(exitTime, isReported)
 	}
+}
+
+// lacksEvents reports whether an ended publisher belongs to a show that has had no event: the first of its name, or one
+// between the end of the latest event and a later end.
+func (sh *show) lacksEvents(ended succession.Publisher) bool {
+	offerTime := int64(ended.ID)
+	return sh.State == control.ShowStateNotStarted ||
+		sh.Reason == ReasonOperator && sh.EventEndTime < offerTime && offerTime <= sh.End.Time
 }
 
 // limitConnections makes room for one more. It closes the oldest of those with the least media, and never the source.

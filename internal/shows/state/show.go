@@ -42,6 +42,8 @@ type show struct {
 	Cues  []cue.Cue `cbor:"16,keyasint,omitempty"`
 	// Deadline is the show's entry in State.deadlines, or 0.
 	Deadline int64 `cbor:"17,keyasint,omitzero"`
+	// EventEndTime is End.Time as of the latest event that an operator's end has caused.
+	EventEndTime int64 `cbor:"18,keyasint,omitzero"`
 	// ExitReason is that of the guest.left which the next decision may cause. It is empty between commands.
 	ExitReason string `cbor:"-"`
 
@@ -96,7 +98,7 @@ func (s *State) setState(sh *show, state control.ShowState, reason string) {
 		sh.HasVideoStopped = false
 	}
 	if reason == ReasonOperator {
-		event.Message, event.Time = sh.End.Message, sh.End.Time/millisecond
+		event.Message, event.Time, sh.EventEndTime = sh.End.Message, sh.End.Time/millisecond, sh.End.Time
 	}
 	if sh.Live.Parent != "" {
 		s.addGuestEvent(sh, previous, event)

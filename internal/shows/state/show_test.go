@@ -132,7 +132,17 @@ func TestShowThatRanWithoutTheRegistryGetsItsEvents(t *testing.T) {
 	r.endShow(r.now)
 	r.expectEvents()
 	r.setStatus(1, &report, succession.StatusClosed)
-	r.expectEvents("ended operator")
+	r.expectEvents("live", "ended operator")
+
+	// The name is used again, and that show has ended too before its first report arrives.
+	r.advance(5 * second)
+	next := r.makeReport(2)
+	r.advance(3 * second)
+	r.endShow(r.now)
+	r.report(1, next)
+	r.setStatus(1, &next, succession.StatusClosed)
+	r.report(1, report)
+	r.expectEvents("live", "ended operator")
 }
 
 func TestEndClosesEveryEarlierOfferAndCoveredToken(t *testing.T) {
