@@ -84,6 +84,7 @@ const (
 	streamShow
 	streamBackend
 	streamCue
+	streamFallback
 )
 
 // execution is the state of one run.
