@@ -44,7 +44,7 @@ func (l *Log[K, E]) exchangeWithPeer(
 	var pushes sync.WaitGroup
 	defer pushes.Wait()
 	pushes.Go(func() { l.pushEntries(ctx, address, peers, func() bool { return true }) })
-	l.followNode(ctx, address, pollDuration, func(response page[E], err error) {
+	l.followNode(ctx, address, pushInterval, pollDuration, func(response page[E], err error) {
 		peers.recordPoll(address, response.sourceState, response.IsLast, err)
 		onResult(response, err)
 	})

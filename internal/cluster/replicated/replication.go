@@ -22,6 +22,9 @@ const (
 	maxRetryDelay = 500 * time.Millisecond
 	// startPollDuration lets a starting node notice that a store has become synchronized.
 	startPollDuration = 100 * time.Millisecond
+	// Each write would end every poll of the fleet. The writer reaches the members itself, so polls begin at least
+	// storePollInterval apart, and those of a peer pushInterval.
+	storePollInterval = 250 * time.Millisecond
 	// taskRetryDelay limits the attempts to rewrite a log of up to 100 MB on a full disk.
 	taskRetryDelay = 5 * time.Second
 )
@@ -109,11 +112,15 @@ func (l *Log[K, E]) listPeerAddresses() []string {
 
 // followNode copies a node's entries as they appear, and passes the result of each poll to onResult.
 func (l *Log[K, E]) followNode(
-	ctx context.Context, address string, maxHoldDuration time.Duration, onResult func(page[E], error),
+	ctx context.Context, address string, minInterval, maxHoldDuration time.Duration, onResult func(page[E], error),
 ) {
 	var progress transfer
+	var nextPollTime time.Time
 	for retryDelay := minRetryDelay; ctx.Err() == nil; {
-		request := pollRequest{MaxHoldDuration: maxHoldDuration, IsFromStore: l.options.IsStore}
+		pause := max(0, time.Until(nextPollTime))
+		periodic.Sleep(ctx, pause)
+		startTime := time.Now()
+		request := pollRequest{MaxHoldDuration: maxHoldDuration - pause, IsFromStore: l.options.IsStore}
 		if !l.IsSynchronized() && slices.Contains(l.options.StoreAddresses, address) {
 			request.MaxHoldDuration = startPollDuration
 		}
@@ -129,6 +136,9 @@ func (l *Log[K, E]) followNode(
 			continue
 		}
 		retryDelay = minRetryDelay
+		if response.IsLast && response.IsSynchronized && l.IsSynchronized() {
+			nextPollTime = startTime.Add(minInterval)
+		}
 	}
 }
 

@@ -42,6 +42,7 @@ type deployment struct {
 	longDelayShare float64
 	// byteDuration is the time that each byte of a message between regions takes.
 	byteDuration time.Duration
+	callCount    atomic.Int64
 }
 
 // region has peerCount peers, which are its first members.
@@ -243,6 +244,7 @@ func (p *process) transmitMessage(sender, receiver *node, size int) {
 func (p *process) RoundTrip(request *http.Request) (*http.Response, error) {
 	p.waitWhilePaused(p.node)
 	defer p.waitWhilePaused(p.node)
+	p.callCount.Add(1)
 	responses := make(chan *http.Response, 1)
 	p.startTask(func() {
 		target := p.nodes[request.URL.Host]

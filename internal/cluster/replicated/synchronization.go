@@ -80,7 +80,7 @@ func (l *Log[K, E]) followStore(ctx context.Context, address string) {
 	if l.options.IsStore {
 		maxHoldDuration = pollDuration
 	}
-	l.followNode(ctx, address, maxHoldDuration, func(response page[E], err error) {
+	l.followNode(ctx, address, storePollInterval, maxHoldDuration, func(response page[E], err error) {
 		if err == nil {
 			l.clocks.recordSample(address, response.sourceState)
 		}
