@@ -334,3 +334,5 @@ recovery (p99 31 s), full handshakes (1.4%) and stranded viewers (3.8%).
 ## With bundles and the delay meter, on 128 machines
 The questions for this cluster: do the fixes for [the collapse](fleet-collapse.md) and for [the registry](registry-at-fleet-size.md) hold in big-night at `fleet`? What do the main job's relays cost with bundles?
 And what makes a cold show's first frame late at 20,000 shows? None of the three shows on one machine.
+
+A second cluster, with 15 machines for the stores, asks whether the registry and the failover hold once the voters have machines of their own.
