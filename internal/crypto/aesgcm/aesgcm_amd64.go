@@ -71,18 +71,14 @@ func New(key *[KeySize]byte) (cipher.AEAD, error) {
 
 func (g *vectorGCM) setKey(key *[KeySize]byte) {
 	expandKey(key, &g.roundKeys)
-	var hashKey, zero block
+	var hashKey block
 	// The tag of an empty message is the key stream block of firstCounter.
 	g.cryptMessage(&[nonceSize]byte{}, 0, true, &hashKey, nil, nil, nil)
 	// POLYVAL's key is the byte-reversed GHASH key times x. The mask keeps this constant-time.
 	high, low := binary.BigEndian.Uint64(hashKey[:]), binary.BigEndian.Uint64(hashKey[8:])
 	carryMask := -(high >> 63)
-	power := fieldElement{low: low<<1 ^ carryMask&1, high: (high<<1 | low>>63) ^ carryMask&0xC200000000000000}
-	for index := powerCount - 1; index >= 0; index-- {
-		g.powers[index] = power
-		g.hashData(&power, zero[:])
-	}
-	g.highestPower = power
+	g.powers[powerCount-1] = fieldElement{low: low<<1 ^ carryMask&1, high: (high<<1 | low>>63) ^ carryMask&0xC200000000000000}
+	computePowers(&g.powers[powerCount-1], &g.highestPower)
 }
 
 func (g *vectorGCM) hashData(state *fieldElement, data []byte) {
@@ -97,7 +93,7 @@ func (g *vectorGCM) cryptMessage(
 	nonce *[nonceSize]byte, firstCounter uint32, isSealing bool, tag *block, destination, source, additionalData []byte,
 ) {
 	var state fieldElement
-	if hasAVX512 && len(additionalData) == shortHeaderSize {
+	if len(additionalData) == shortHeaderSize {
 		state = fieldElement{high: binary.BigEndian.Uint64(additionalData), low: uint64(binary.BigEndian.Uint32(additionalData[8:])) << 32}
 	} else {
 		g.hashData(&state, additionalData)

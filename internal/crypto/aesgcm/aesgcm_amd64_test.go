@@ -12,7 +12,7 @@ import (
 
 // verifiedAssemblyHash is the SHA-256 of the assembly that last passed this package's tests on a processor
 // that executes it.
-const verifiedAssemblyHash = "3aae5bb2056555c42c06313988561f0a0c6f103c49438d3c0f0136a96bd348fe"
+const verifiedAssemblyHash = "4b2cfe45f30e598fa13dd074396758cf41e34a2cae65d869696e8ca35523706e"
 
 // Other processors skip the comparison with the standard library, so they must not pass a changed assembly file.
 func TestAssemblyIsTheVerifiedVersion(t *testing.T) {
@@ -46,4 +46,14 @@ func TestAVX2MatchesTheStandardLibrary(t *testing.T) {
 func BenchmarkSealWithAVX2(b *testing.B) {
 	disableAVX512(b)
 	BenchmarkSeal(b)
+}
+
+func BenchmarkSealForManyViewersWithAVX2(b *testing.B) {
+	disableAVX512(b)
+	BenchmarkSealForManyViewers(b)
+}
+
+func BenchmarkSealOnceWithAVX2(b *testing.B) {
+	disableAVX512(b)
+	BenchmarkSealOnce(b)
 }

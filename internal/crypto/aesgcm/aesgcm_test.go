@@ -84,3 +84,11 @@ func BenchmarkSealForManyViewers(b *testing.B) {
 		viewers[index/packetsPerViewer%viewerCount].Seal(header, nonce, frame[index%packetsPerViewer*1188:][:1188], header)
 	}
 }
+
+// BenchmarkSealOnce has the size of a DTLS record with a Grant, and is mostly the expansion of the key.
+func BenchmarkSealOnce(b *testing.B) {
+	record, output := make([]byte, 200), make([]byte, 0, 216)
+	for b.Loop() {
+		SealOnce(&[KeySize]byte{}, Nonce{}, output, record[5:], record[:5])
+	}
+}

@@ -119,8 +119,22 @@ pair:
 	VPXOR Y9, Y7, Y7 \
 	VPSHUFB Y5, Y7, Y7
 
-// func cryptGroupsAVX2(gcm *vectorGCM, nonce *[12]byte, firstCounter uint32, isSealing bool, state *fieldElement, unused *keyStream, destination, source []byte)
-TEXT ·cryptGroupsAVX2(SB), NOSPLIT, $0-88
+// HASH_BLOCK adds the product of the block in X7, with the state, and the power at R9 to the sums. It clears the state.
+#define HASH_BLOCK \
+	VPXOR X11, X7, X7 \
+	VPXOR X11, X11, X11 \
+	MULTIPLY(0)
+
+// XOR_BLOCK is XOR_PAIR for the data in X7 and the key stream in X0. It leaves the output in X6.
+#define XOR_BLOCK \
+	VPXOR X0, X7, X6 \
+	VPAND X0, X10, X9 \
+	VPXOR X9, X7, X7 \
+	VPSHUFB X5, X7, X7
+
+// func cryptAndHashAVX2(gcm *vectorGCM, nonce *[12]byte, firstCounter uint32, isSealing bool, state *fieldElement, tag *block, destination, source []byte, additionalSize int)
+// The frame holds the key stream of the last group.
+TEXT ·cryptAndHashAVX2(SB), NOSPLIT, $128-96
 	VBROADCASTI128 byteReversal<>(SB), Y5
 	MOVQ nonce+8(FP), AX
 	MOVL firstCounter+16(FP), BX
@@ -134,17 +148,25 @@ TEXT ·cryptGroupsAVX2(SB), NOSPLIT, $0-88
 	VPADDD laneCounters<>(SB), Y4, Y4
 
 	MOVQ gcm+0(FP), AX
-	MOVQ unused+32(FP), R8
 	ENCRYPT(APPLY_TO_1)
-	VMOVDQU X0, keyStream_tag(R8)
+	VMOVDQA X0, X15 // The key stream block of the tag.
 
 	MOVBLZX isSealing+20(FP), BX
 	NEGL BX
 	VMOVD BX, X10
 	VPBROADCASTD X10, Y10
 	MOVQ state+24(FP), DX
-	VMOVDQU (DX), X11
+	VMOVQ (DX), X11 // A wider load than the caller's stores would wait for all earlier stores.
+	VPINSRQ $1, 8(DX), X11, X11
 	LEAQ vectorGCM_powers+128(AX), R9 // H^8
+	CMPQ additionalSize+88(FP), $const_shortHeaderSize
+	JNE hashed
+	CLEAR_SUMS
+	VMOVDQA X11, X7
+	MULTIPLY(112)
+	REDUCE
+
+hashed:
 	MOVQ destination_base+40(FP), DI
 	MOVQ source_base+64(FP), SI
 	MOVQ source_len+72(FP), CX
@@ -155,9 +177,9 @@ group:
 	NEXT_COUNTERS(Y2)
 	NEXT_COUNTERS(Y3)
 	ENCRYPT(APPLY_TO_4)
-	SUBQ $const_groupSize, CX
-	JLT done
 	CLEAR_SUMS
+	CMPQ CX, $const_groupSize
+	JLT tail
 	XOR_PAIR(Y1, 32)
 	MULTIPLY(32)
 	XOR_PAIR(Y2, 64)
@@ -170,13 +192,89 @@ group:
 	REDUCE
 	ADDQ $const_groupSize, SI
 	ADDQ $const_groupSize, DI
+	SUBQ $const_groupSize, CX
 	JMP group
 
+tail:
+	// The last n blocks, 0 to 8, share one reduction with the block of bit lengths. R8 points to their key stream.
+	MOVQ SP, R8
+	VMOVDQU Y0, 0(R8)
+	VMOVDQU Y1, 32(R8)
+	VMOVDQU Y2, 64(R8)
+	VMOVDQU Y3, 96(R8)
+	LEAQ 15(CX), BX
+	ANDQ $-16, BX
+	ADDQ $112, R9 // H^1
+	SUBQ BX, R9   // H^(n+1)
+
+whole:
+	CMPQ CX, $16
+	JLT partial
+	VMOVDQU (R8), X0
+	VMOVDQU (SI), X7
+	XOR_BLOCK
+	VMOVDQU X6, (DI)
+	HASH_BLOCK
+	ADDQ $16, R8
+	ADDQ $16, R9
+	ADDQ $16, SI
+	ADDQ $16, DI
+	SUBQ $16, CX
+	JMP whole
+
+partial:
+	TESTQ CX, CX
+	JZ done
+	VPXOR X7, X7, X7
+	VPXOR X0, X0, X0
+	MOVQ CX, BX
+
+load:
+	VPSLLDQ $1, X7, X7
+	VPINSRB $0, -1(SI)(BX*1), X7, X7
+	VPSLLDQ $1, X0, X0
+	VPINSRB $0, -1(R8)(BX*1), X0, X0
+	DECQ BX
+	JNZ load
+	XOR_BLOCK
+	HASH_BLOCK
+	ADDQ $16, R9
+
+store:
+	VPEXTRB $0, X6, (DI)
+	VPSRLDQ $1, X6, X6
+	INCQ DI
+	DECQ CX
+	JNZ store
+
 done:
-	VMOVDQU X11, (DX)
-	VMOVDQU Y0, keyStream_group+0(R8)
-	VMOVDQU Y1, keyStream_group+32(R8)
-	VMOVDQU Y2, keyStream_group+64(R8)
-	VMOVDQU Y3, keyStream_group+96(R8)
+	VMOVQ source_len+72(FP), X7
+	VPINSRQ $1, additionalSize+88(FP), X7, X7
+	VPSLLQ $3, X7, X7
+	HASH_BLOCK
+	REDUCE
+	VPSHUFB X5, X11, X11
+	VPXOR X15, X11, X11
+	MOVQ tag+32(FP), AX
+	VMOVDQU X11, (AX)
+	VZEROUPPER
+	RET
+
+// func computePowers(lowest, highest *fieldElement)
+TEXT ·computePowers(SB), NOSPLIT, $0-16
+	MOVQ lowest+0(FP), R9
+	MOVQ highest+8(FP), DI
+	MOVQ R9, SI
+	VMOVDQU (R9), X11
+
+power:
+	VMOVDQA X11, X7
+	CLEAR_SUMS
+	MULTIPLY(0)
+	REDUCE
+	SUBQ $16, SI
+	VMOVDQU X11, (SI)
+	CMPQ SI, DI
+	JNE power
 	VZEROUPPER
 	RET
