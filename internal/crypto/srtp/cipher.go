@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/liverelay/liverelay/internal/crypto/aesgcm"
 	"github.com/liverelay/liverelay/internal/transport"
 )
 
@@ -68,24 +69,19 @@ func (m *masterKey) getRTCPCipher() sessionCipher {
 }
 
 func (m *masterKey) deriveCipher(labelBase byte) sessionCipher {
-	masterBlock := newBlock(m.key)
-	deriveKey := func(labelOffset, blockCount byte) []byte {
-		key := make([]byte, blockCount*aes.BlockSize)
-		for counter := range blockCount {
-			block := key[counter*aes.BlockSize:]
-			copy(block, m.salt[:])
-			block[7] ^= labelBase + labelOffset
-			block[15] = counter
-			masterBlock.Encrypt(block, block)
-		}
-		return key
+	deriveBlock := func(labelOffset, counter byte) [aes.BlockSize]byte {
+		var input [aes.BlockSize]byte
+		copy(input[:], m.salt[:])
+		input[7] ^= labelBase + labelOffset
+		input[15] = counter
+		return aesgcm.EncryptBlock(&m.key, input)
 	}
-	key := (*[keySize]byte)(deriveKey(encryptionLabelOffset, 1))
-	salt := deriveKey(saltLabelOffset, 1)
+	key, salt := deriveBlock(encryptionLabelOffset, 0), deriveBlock(saltLabelOffset, 0)
 	if m.profile == ProfileAES128GCM {
-		return newGCMCipher(key, [gcmSaltSize]byte(salt))
+		return newGCMCipher(&key, [gcmSaltSize]byte(salt[:]))
 	}
-	return newCMCipher(newBlock(*key), [cmSaltSize]byte(salt), deriveKey(authenticationLabelOffset, 2)[:cmAuthenticationKeySize])
+	first, second := deriveBlock(authenticationLabelOffset, 0), deriveBlock(authenticationLabelOffset, 1)
+	return newCMCipher(newBlock(key), [cmSaltSize]byte(salt[:]), append(first[:], second[:]...)[:cmAuthenticationKeySize])
 }
 
 func newBlock(key [keySize]byte) cipher.Block {
