@@ -29,6 +29,9 @@ const (
 	// MaxFrameHeaderSize is the most bytes before a frame's data in a bundle.
 	MaxFrameHeaderSize = 1 + positionSize + binary.MaxVarintLen64 + 8 + 4 + binary.MaxVarintLen32
 
+	// vectorSize is the unit of galois's kernels. They multiply a remainder byte by byte, from a table that is seldom cached.
+	vectorSize = 64
+
 	// Each frame begins with one of these flags, so that a zero byte ends the body.
 	fullHeaderFlag, successorFlag = 0x80, 0x40
 )
@@ -125,7 +128,7 @@ type BundleEncoder struct {
 	cursorIndex, cursorOffset int
 	headers                   []byte
 	bodySize, shardSize       int
-	shard, parity             [MaxBundleShardSize]byte
+	shard, parity             [MaxBundleShardSize + vectorSize]byte
 }
 
 // Reset selects a bundle.
@@ -146,22 +149,19 @@ func (e *BundleEncoder) Reset(bundleHeader BundleHeader, frames []*media.Frame, 
 
 // GetShard returns the shard at index, which is valid until the next call.
 func (e *BundleEncoder) GetShard(index int) []byte {
-	if index*e.shardSize < e.bodySize {
-		return e.getDataShard(index)
+	if start := index * e.shardSize; start < e.bodySize {
+		return e.readBody(start, min(e.shardSize, e.bodySize-start))
 	}
-	parity := e.parity[:e.shardSize]
+	parity := e.parity[:divideRoundingUp(e.shardSize, vectorSize)*vectorSize]
 	clear(parity)
 	for dataIndex := range divideRoundingUp(e.bodySize, e.shardSize) {
-		shard := e.getDataShard(dataIndex)
-		galois.GalMulSliceXor(getCoefficient(index, dataIndex), shard, parity[:len(shard)])
+		galois.GalMulSliceXor(getCoefficient(index, dataIndex), e.readBody(dataIndex*e.shardSize, len(parity)), parity)
 	}
-	return parity
+	return parity[:e.shardSize]
 }
 
-// getDataShard copies only a shard that spans segments.
-func (e *BundleEncoder) getDataShard(index int) []byte {
-	start := index * e.shardSize
-	size := min(e.shardSize, e.bodySize-start)
+// readBody returns size bytes from start, which are zero beyond the body. It copies them only if they span segments.
+func (e *BundleEncoder) readBody(start, size int) []byte {
 	if start < e.cursorOffset {
 		e.cursorIndex, e.cursorOffset = 0, 0
 	}
@@ -173,9 +173,11 @@ func (e *BundleEncoder) getDataShard(index int) []byte {
 		return first[:size]
 	}
 	shard := e.shard[:size]
-	for next, length := e.cursorIndex+1, copy(shard, first); length < size; next++ {
+	length := copy(shard, first)
+	for next := e.cursorIndex + 1; length < size && next < len(e.segments); next++ {
 		length += copy(shard[length:], e.segments[next])
 	}
+	clear(shard[length:])
 	return shard
 }
 

@@ -3,10 +3,12 @@ package chunk
 import (
 	"bytes"
 	"encoding/hex"
+	"math/rand/v2"
 	"reflect"
 	"testing"
 
 	"github.com/liverelay/liverelay/internal/media"
+	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 func encodeBody(frames []*media.Frame, maxDatagramSize int) (body []byte) {
@@ -58,6 +60,36 @@ func TestEachPrefixOfABundleHasOnlyWholeFrames(t *testing.T) {
 	}
 }
 
+func TestBundleParityRestoresShardsOfEverySize(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{1})
+	var encoder BundleEncoder
+	for shardSize := MaxBundleShardSize; shardSize >= 30; shardSize-- {
+		frames := []*media.Frame{{Data: make([]byte, shardSize/3)}, {Data: make([]byte, 3*shardSize+shardSize%97)}}
+		for _, frame := range frames {
+			_, _ = random.Read(frame.Data)
+		}
+		dataCount := divideRoundingUp(MeasureBundle(frames), shardSize)
+		encoder.Reset(BundleHeader{}, frames, shardSize)
+		expected := make([]byte, dataCount*shardSize)
+		var received ShardSet
+		for index := range dataCount {
+			copy(expected[index*shardSize:], encoder.GetShard(index))
+			if index > 0 && index < dataCount-1 {
+				received.Add(index)
+			}
+		}
+		body := bytes.Clone(expected)
+		clear(body[:shardSize])
+		clear(body[(dataCount-1)*shardSize:])
+		RecoverBlock(body, &received, []ParityShard{
+			{dataCount, bytes.Clone(encoder.GetShard(dataCount))}, {dataCount + 1, bytes.Clone(encoder.GetShard(dataCount + 1))},
+		})
+		if !bytes.Equal(body, expected) {
+			t.Fatalf("parity does not restore the first and last shards at shardSize = %d", shardSize)
+		}
+	}
+}
+
 func FuzzParseBundle(f *testing.F) {
 	f.Add(encodeBody(exampleFrames, 1232))
 	f.Fuzz(func(t *testing.T, body []byte) {
@@ -69,4 +101,20 @@ func FuzzParseBundle(f *testing.F) {
 			t.Fatalf("frames = %+v, expected %+v", decoded, frames)
 		}
 	})
+}
+
+// BenchmarkBundleParity computes two parity shards for 112 ms of a 2 Mbit/s show, at each datagram size of a path.
+func BenchmarkBundleParity(b *testing.B) {
+	var frames []*media.Frame
+	for _, size := range []int{160, 160, 160, 160, 160, 7300, 8100, 6900} {
+		frames = append(frames, &media.Frame{Data: make([]byte, size)})
+	}
+	var encoder BundleEncoder
+	datagramSizes := []int{udpio.SafeDatagramSize, udpio.MaxDatagramSize, udpio.LargeDatagramSize}
+	for index := 0; b.Loop(); index++ {
+		shardSize, dataCount := ChooseBundleShardSize(MeasureBundle(frames), datagramSizes[index%len(datagramSizes)])
+		encoder.Reset(BundleHeader{}, frames, shardSize)
+		encoder.GetShard(dataCount)
+		encoder.GetShard(dataCount + 1)
+	}
 }
