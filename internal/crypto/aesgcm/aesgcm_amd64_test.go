@@ -12,7 +12,7 @@ import (
 
 // verifiedAssemblyHash is the SHA-256 of the assembly that last passed this package's tests on a processor
 // that executes it.
-const verifiedAssemblyHash = "4b2cfe45f30e598fa13dd074396758cf41e34a2cae65d869696e8ca35523706e"
+const verifiedAssemblyHash = "b44238a70cb44a11fc6fcc6fd38ed2ee5b2a80248cca5575536457457312eb6e"
 
 // Other processors skip the comparison with the standard library, so they must not pass a changed assembly file.
 func TestAssemblyIsTheVerifiedVersion(t *testing.T) {

@@ -36,6 +36,8 @@ TEXT ·hasVAES(SB), NOSPLIT, $0-1
 	VPSHUFB Y5, Y4, vector \
 	VPADDD counterSteps<>(SB), Y4, Y4
 
+#define NEXT_4_COUNTERS NEXT_COUNTERS(Y0); NEXT_COUNTERS(Y1); NEXT_COUNTERS(Y2); NEXT_COUNTERS(Y3)
+
 // The round keys are at AX.
 #define APPLY_TO_1(instruction, offset) \
 	VBROADCASTI128 offset(AX), Y6 \
@@ -109,15 +111,36 @@ pair:
 	VZEROUPPER
 	RET
 
-// XOR_PAIR applies a key stream vector to 32 bytes, and sets Y7 to their byte-reversed ciphertext. That is the
-// output if Y10 is all ones, and the input if Y10 is zero.
+// XOR_PAIR applies a key stream vector to 32 bytes, and stores their byte-reversed ciphertext at 128+offset(R8). That is
+// the output if Y10 is all ones, and the input if Y10 is zero.
 #define XOR_PAIR(keyStream, offset) \
 	VMOVDQU offset(SI), Y7 \
 	VPXOR keyStream, Y7, Y9 \
 	VMOVDQU Y9, offset(DI) \
 	VPAND keyStream, Y10, Y9 \
 	VPXOR Y9, Y7, Y7 \
-	VPSHUFB Y5, Y7, Y7
+	VPSHUFB Y5, Y7, Y7 \
+	VMOVDQU Y7, 128+offset(R8)
+
+// ADD_HALVES sets both halves of each block of Y8 to the sum of those of vector.
+#define ADD_HALVES(vector) \
+	VPSHUFD $0x4e, vector, Y8 \
+	VPXOR vector, Y8, Y8
+
+// PREPARE_POWERS stores ADD_HALVES of the powers at offset(R9) at offset(R8).
+#define PREPARE_POWERS(offset) \
+	ADD_HALVES(offset(R9)) \
+	VMOVDQU Y8, offset(R8)
+
+// MULTIPLY_KARATSUBA is MULTIPLY in three products, after PREPARE_POWERS. The middle sum also gets the other two.
+#define MULTIPLY_KARATSUBA(offset) \
+	ADD_HALVES(Y7) \
+	VPCLMULQDQ $0x00, offset(R9), Y7, Y9 \
+	VPXOR Y9, Y12, Y12 \
+	VPCLMULQDQ $0x11, offset(R9), Y7, Y9 \
+	VPXOR Y9, Y14, Y14 \
+	VPCLMULQDQ $0x00, offset(R8), Y8, Y9 \
+	VPXOR Y9, Y13, Y13
 
 // HASH_BLOCK adds the product of the block in X7, with the state, and the power at R9 to the sums. It clears the state.
 #define HASH_BLOCK \
@@ -125,7 +148,7 @@ pair:
 	VPXOR X11, X11, X11 \
 	MULTIPLY(0)
 
-// XOR_BLOCK is XOR_PAIR for the data in X7 and the key stream in X0. It leaves the output in X6.
+// XOR_BLOCK is XOR_PAIR for the data in X7 and the key stream in X0. It leaves the output in X6 and the ciphertext in X7.
 #define XOR_BLOCK \
 	VPXOR X0, X7, X6 \
 	VPAND X0, X10, X9 \
@@ -133,8 +156,8 @@ pair:
 	VPSHUFB X5, X7, X7
 
 // func cryptAndHashAVX2(gcm *vectorGCM, nonce *[12]byte, firstCounter uint32, isSealing bool, state *fieldElement, tag *block, destination, source []byte, additionalSize int)
-// The frame holds the key stream of the last group.
-TEXT ·cryptAndHashAVX2(SB), NOSPLIT, $128-96
+// The frame, at R8, holds the results of PREPARE_POWERS and XOR_PAIR, and at the end the key stream of the last group.
+TEXT ·cryptAndHashAVX2(SB), NOSPLIT, $288-96
 	VBROADCASTI128 byteReversal<>(SB), Y5
 	MOVQ nonce+8(FP), AX
 	MOVL firstCounter+16(FP), BX
@@ -170,25 +193,47 @@ hashed:
 	MOVQ destination_base+40(FP), DI
 	MOVQ source_base+64(FP), SI
 	MOVQ source_len+72(FP), CX
+	LEAQ 31(SP), R8
+	ANDQ $-32, R8
+	PREPARE_POWERS(0)
+	PREPARE_POWERS(32)
+	PREPARE_POWERS(64)
+	PREPARE_POWERS(96)
+	NEXT_4_COUNTERS
+	ENCRYPT(APPLY_TO_4)
 
 group:
-	NEXT_COUNTERS(Y0)
-	NEXT_COUNTERS(Y1)
-	NEXT_COUNTERS(Y2)
-	NEXT_COUNTERS(Y3)
-	ENCRYPT(APPLY_TO_4)
 	CLEAR_SUMS
 	CMPQ CX, $const_groupSize
 	JLT tail
-	XOR_PAIR(Y1, 32)
-	MULTIPLY(32)
-	XOR_PAIR(Y2, 64)
-	MULTIPLY(64)
-	XOR_PAIR(Y3, 96)
-	MULTIPLY(96)
 	XOR_PAIR(Y0, 0)
-	VPXOR Y11, Y7, Y7
-	MULTIPLY(0)
+	XOR_PAIR(Y1, 32)
+	XOR_PAIR(Y2, 64)
+	XOR_PAIR(Y3, 96)
+
+	// The next group's AES alternates with this group's hash, because each alone waits for its own latency.
+	NEXT_4_COUNTERS
+	APPLY_TO_4(VPXOR, 0)
+	APPLY_TO_4(VAESENC, 16)
+	VMOVDQU 160(R8), Y7
+	MULTIPLY_KARATSUBA(32)
+	APPLY_TO_4(VAESENC, 32)
+	APPLY_TO_4(VAESENC, 48)
+	VMOVDQU 192(R8), Y7
+	MULTIPLY_KARATSUBA(64)
+	APPLY_TO_4(VAESENC, 64)
+	APPLY_TO_4(VAESENC, 80)
+	VMOVDQU 224(R8), Y7
+	MULTIPLY_KARATSUBA(96)
+	APPLY_TO_4(VAESENC, 96)
+	APPLY_TO_4(VAESENC, 112)
+	VPXOR 128(R8), Y11, Y7
+	MULTIPLY_KARATSUBA(0)
+	APPLY_TO_4(VAESENC, 128)
+	APPLY_TO_4(VAESENC, 144)
+	APPLY_TO_4(VAESENCLAST, 160)
+	VPXOR Y12, Y13, Y13
+	VPXOR Y14, Y13, Y13
 	REDUCE
 	ADDQ $const_groupSize, SI
 	ADDQ $const_groupSize, DI
@@ -197,7 +242,6 @@ group:
 
 tail:
 	// The last n blocks, 0 to 8, share one reduction with the block of bit lengths. R8 points to their key stream.
-	MOVQ SP, R8
 	VMOVDQU Y0, 0(R8)
 	VMOVDQU Y1, 32(R8)
 	VMOVDQU Y2, 64(R8)
