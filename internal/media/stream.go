@@ -126,6 +126,16 @@ func (s *Stream) ListStartFrames() (frames []*Frame) {
 	return s.getTrack(AudioTrack).appendFrames(frames, func(cached *frameSummary) bool { return cached.captureOffset >= startOffset })
 }
 
+// ListFrames returns all cached audio and video frames, track by track.
+func (s *Stream) ListFrames() (frames []*Frame) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for track := AudioTrack; track <= LastVideoTrack; track++ {
+		frames = s.getTrack(track).appendFrames(frames, func(*frameSummary) bool { return true })
+	}
+	return frames
+}
+
 // GetGeneration returns the generation of the cached frames, or 0 before the first frame.
 func (s *Stream) GetGeneration() Generation { return Generation(s.generation.Load()) }
 

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,9 @@ const (
 	// HeartbeatPollInterval leaves 35 ms of that, so a show of 30 frames a second needs no heartbeat.
 	HeartbeatPollInterval = 25 * time.Millisecond
 )
+
+// waitingGeneration is that of the frames in a waitingCache.
+const waitingGeneration media.Generation = 1
 
 // State is the state of a Publication. Those from StateReplaced on are final.
 type State uint8
@@ -100,7 +104,7 @@ func (p *Publication) AppendFrame(frame *media.Frame) {
 	case StateActive:
 		p.appendToStream(now, frame)
 	case StateLoading, StateWaiting, StateDisplaced:
-		appendAtNextPosition(p.waitingCache, 1, frame)
+		appendAtNextPosition(p.waitingCache, waitingGeneration, frame)
 	}
 }
 
@@ -132,15 +136,14 @@ func (p *Publication) markDisplaced(frames []*media.Frame) {
 	p.state = StateDisplaced
 	p.waitingCache = media.NewStream()
 	for _, frame := range frames {
-		appendAtNextPosition(p.waitingCache, 1, frame.Clone())
+		appendAtNextPosition(p.waitingCache, waitingGeneration, frame.Clone())
 	}
 }
 
 func (p *Publication) startGeneration(now time.Time, generation media.Generation) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	// An active publisher that raises its generation has its frames in the stream.
-	startFrames := cmp.Or(p.waitingCache, p.source.Stream).ListStartFrames()
+	startFrames := p.listStartFrames()
 	p.state = StateActive
 	p.waitingCache = nil
 	p.generation = generation
@@ -148,6 +151,22 @@ func (p *Publication) startGeneration(now time.Time, generation media.Generation
 	for _, frame := range startFrames {
 		p.appendToStream(now, frame.Clone()) // A cached frame is immutable, so its copy gets the new position.
 	}
+}
+
+// listStartFrames returns the frames with which a generation starts. Those are all that a new publisher has sent, unless
+// the previous source has covered some of that time. It requires mutex.
+func (p *Publication) listStartFrames() []*media.Frame {
+	if p.state == StateWaiting {
+		previousEnd, _ := p.source.Stream.NewestCaptureOffset(media.AudioTrack, media.LastVideoTrack)
+		if frames := p.waitingCache.ListFrames(); len(frames) > 0 {
+			first := slices.MinFunc(frames, func(a, b *media.Frame) int { return cmp.Compare(a.CaptureTime, b.CaptureTime) })
+			if first.Position == media.Position(waitingGeneration) && first.CaptureOffset() > previousEnd {
+				return frames
+			}
+		}
+	}
+	// An active publisher that raises its generation has its frames in the stream.
+	return cmp.Or(p.waitingCache, p.source.Stream).ListStartFrames()
 }
 
 func (p *Publication) finish(now time.Time, state State) {

@@ -13,6 +13,7 @@ const audioHistorySize = 128
 
 type sentAudioPacket struct {
 	timestamp uint32
+	marker    bool
 	// rtxPayload is the sequence number and then the Opus packet (RFC 4588, section 4).
 	rtxPayload  []byte
 	isRequested bool
@@ -39,7 +40,7 @@ func (r *AudioRepairer) WriteRTP(header transport.RTPHeader, payload []byte) tra
 	index := r.PacketWriter.WriteRTP(header, payload)
 	if header.SSRC == r.parameters.SSRC && r.parameters.RTXPayloadType != 0 {
 		packet := &r.history[index%audioHistorySize]
-		packet.timestamp = header.Timestamp
+		packet.timestamp, packet.marker = header.Timestamp, header.Marker
 		packet.rtxPayload = append(binary.BigEndian.AppendUint16(packet.rtxPayload[:0], uint16(index)), payload...)
 		if previous := &r.history[(index-1)%audioHistorySize]; r.IsRedundant && previous.rtxPayload != nil {
 			r.retransmitPacket(previous)
@@ -78,6 +79,6 @@ func (r *AudioRepairer) StartPoll(writer transport.PacketWriter) {
 }
 
 func (r *AudioRepairer) retransmitPacket(packet *sentAudioPacket) {
-	header := transport.RTPHeader{SSRC: r.parameters.RTXSSRC, PayloadType: r.parameters.RTXPayloadType, Timestamp: packet.timestamp}
+	header := transport.RTPHeader{SSRC: r.parameters.RTXSSRC, PayloadType: r.parameters.RTXPayloadType, Timestamp: packet.timestamp, Marker: packet.marker}
 	r.PacketWriter.WriteRTP(header, packet.rtxPayload)
 }

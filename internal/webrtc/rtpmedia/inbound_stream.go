@@ -11,10 +11,12 @@ import (
 
 // If a video stream's first packet does not start a keyframe, earlier packets were lost or reordered.
 // The stream then accepts startWindow earlier packets. It requests startNACKCount of them within a
-// keyframe, or if it cannot request another keyframe.
+// keyframe, or if it cannot request another keyframe. An origin does the same for audio whose first packet
+// lacks the marker. audioStartNACKCount covers the 20 ms packets of over a second.
 const (
-	startWindow    = 256
-	startNACKCount = 16
+	startWindow         = 256
+	startNACKCount      = 16
+	audioStartNACKCount = 64
 )
 
 // maxStallBeforeSkip is the time without a frame after which a new keyframe is worth more than repairs.
@@ -41,7 +43,7 @@ type inboundStream struct {
 	assembler frameAssembler
 	clock     captureClock
 	reception receptionCounter
-	// keyframeSequence is the highest sequence number of a packet that starts with an SPS.
+	// keyframeSequence is the highest sequence number for which isStartPacket has held.
 	keyframeSequence     int64
 	isKeyframeRequested  bool
 	lastPLITime          time.Duration
@@ -69,17 +71,34 @@ func (s *inboundStream) bindSSRC(ssrc uint32) {
 func (s *inboundStream) startSequence(sequence int64, packet mediaPacket) {
 	s.isStarted, s.buffer, s.keyframeSequence = true, reorderBuffer{firstSequence: sequence}, sequence-startWindow
 	if !s.track.IsVideo() {
+		if s.receiver.isOrigin && !packet.marker {
+			s.openStartWindow(packet.arrivalTime, sequence-audioStartNACKCount)
+		}
 		return
 	}
 	nalType, startsPicture := h264.InspectPayload(packet.payload)
 	if startsPicture && (nalType == h264.NALSPS || nalType == h264.NALDelimiter || len(s.receiver.parameters.ParameterSets) > 0) {
 		return
 	}
-	s.buffer.firstSequence -= startWindow
 	if nalType == h264.NALIDR || nalType == h264.NALPPS || !s.parameters.PLI {
 		sequence -= startNACKCount
 	}
-	s.buffer.addMissingSlots(packet.arrivalTime, sequence, noDeadline)
+	s.openStartWindow(packet.arrivalTime, sequence)
+}
+
+// openStartWindow waits for the packets before the first one, and requests those from firstRequestedSequence on.
+func (s *inboundStream) openStartWindow(now time.Duration, firstRequestedSequence int64) {
+	s.buffer.firstSequence -= startWindow
+	s.buffer.addMissingSlots(now, firstRequestedSequence, noDeadline)
+}
+
+// isStartPacket reports whether the track can start at packet, without the earlier ones.
+func (s *inboundStream) isStartPacket(packet mediaPacket) bool {
+	if !s.track.IsVideo() {
+		return packet.marker && !s.clock.isStarted
+	}
+	nalType, startsPicture := h264.InspectPayload(packet.payload)
+	return startsPicture && nalType == h264.NALSPS
 }
 
 func (s *inboundStream) handlePacket(sequenceNumber uint16, packet mediaPacket, isRTX bool) {
@@ -107,7 +126,7 @@ func (s *inboundStream) handlePacket(sequenceNumber uint16, packet mediaPacket, 
 				s.receiver.recordRTTBound(now - slot.firstNACKTime)
 			}
 		}
-		if nalType, startsPicture := h264.InspectPayload(packet.payload); s.track.IsVideo() && startsPicture && nalType == h264.NALSPS {
+		if s.isStartPacket(packet) {
 			s.keyframeSequence = max(s.keyframeSequence, sequence)
 		}
 		s.drainBuffer(now)

@@ -27,7 +27,8 @@ type audioPayload struct {
 func (s *Sender) writeAudioPacket(now time.Duration, writer transport.PacketWriter, current audioPayload) {
 	previous := s.previousAudio
 	s.previousAudio = current
-	header := transport.RTPHeader{Timestamp: current.timestamp}
+	// The marker starts a talkspurt (RFC 3551, section 4.1), and so tells an origin that it lacks no earlier packet.
+	header := transport.RTPHeader{Timestamp: current.timestamp, Marker: s.timeline.isFixed && s.audio.packetCount == 0}
 	offset := current.timestamp - previous.timestamp
 	overhead := srtp.RTPHeaderSize + len(s.audio.extensions.block) + redBlockHeaderSize + 1
 	canCopy := s.redPayloadType != 0 && previous.data != nil && offset <= maxREDOffset &&

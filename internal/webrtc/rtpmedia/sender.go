@@ -266,8 +266,11 @@ func (s *Sender) skipLateAudio(now time.Duration, latest *media.Frame) media.Pos
 	return position
 }
 
-// findNextAudio returns the successor of the last audio frame, or nil.
+// findNextAudio returns the successor of the last audio frame, or nil. A publisher starts with its first frame.
 func (s *Sender) findNextAudio() *media.Frame {
+	if s.lastAudio == nil && s.timeline.isFixed {
+		return s.stream.GetFrame(media.AudioTrack, media.Position(s.stream.GetGeneration()))
+	}
 	if s.lastAudio == nil || s.lastAudio.Generation != s.stream.GetGeneration() {
 		return nil
 	}
