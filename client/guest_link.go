@@ -47,6 +47,7 @@ type linkUse struct {
 
 // handleArrival sees each frame when it becomes decodable.
 func (v *Viewer) handleArrival(now time.Time, frame *media.Frame) {
+	v.recordCueArrival(now, frame)
 	if v.follower == nil {
 		v.guestList.readFrame(now, frame)
 	}

@@ -76,6 +76,7 @@ type Viewer struct {
 	showState control.ShowState
 	cues      cue.Reader
 	cueFrames []cueFrame
+	cueJoin   cueJoin
 	guestList guestList
 }
 

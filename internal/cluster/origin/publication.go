@@ -76,6 +76,7 @@ type Publication struct {
 	// waitingCache is set before StateActive, so that a takeover waits for no keyframe.
 	waitingCache *media.Stream
 	cues         cue.Writer
+	cueLease     cueLease
 	guestWriter  cue.GuestWriter
 	// lastVideoTime is zero before the first video frame. returnTime is the end of the latest stall.
 	lastFrameTime, lastVideoTime, returnTime time.Time
@@ -115,12 +116,6 @@ func (p *Publication) TakeKeyframeRequest(track media.Track) bool {
 
 // Close ends the show's generation if this publication is still its source.
 func (p *Publication) Close() { p.onClose(p) }
-
-func (p *Publication) setCues(cues []cue.Cue) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.cues.SetCues(cues)
-}
 
 func (p *Publication) finishLoading() {
 	p.mutex.Lock()
@@ -193,6 +188,7 @@ func (p *Publication) appendToStream(now time.Time, frame *media.Frame) {
 	}
 	p.cues.SetPresentationDelay(p.source.Stream.GetSettings().GetPresentationDelay())
 	p.cues.SetClockLead(time.Duration(p.source.relay.registryLead.Load()))
+	p.enforceCueLease(now)
 	p.guestWriter.WriteGuests(now, frame)
 	p.cues.WriteCues(p.source.relay.GetRegionTime(), frame)
 	if isAppended := appendAtNextPosition(p.source.Stream, p.generation, frame); isAppended {
