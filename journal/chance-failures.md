@@ -53,7 +53,17 @@ The end-to-end tests now keep a timer of 100 ms. Nodes always have short timers.
 `TestBrowserPlaysLiveHLSAReplayAndAClip` failed once on ffmpeg's "Missing reference picture". ffmpeg probes its input by decoding the first frames, and reports that if they start where the frame number wraps:
 with files cut at frames 16 to 18, 32 and 33, but not at 14, 15 and 31. Its copy omits those frames. The test's probe now skips them too, and the copy is decoded as strictly as before.
 
+## A recording's first sound
+With 16 copies of `TestRecordingSurvivesARollingRestart` on three cores, 6 of 32 lacked their first 1 to 3 audio packets. Our first guess, audio from before the first keyframe, was wrong.
+A log line at each hop's first packet found two causes, and reading found a third.
+
+| Hop | Runs | Cause | Change |
+|---|---|---|---|
+| The start of the generation | 4 | It took the audio from the latest keyframe on. While the first keyframe was incomplete, that was only the newest packet. | A new publisher starts with all its frames, unless the previous source has covered that time. |
+| The origin's receiver | 2 | It started at the first packet to arrive, and dropped the earlier ones that followed. A session's move to another shard can reorder them. | The publisher marks its first packet. Without the marker, the origin requests the earlier ones, which also repairs a loss on the network. |
+| The publisher | 0 | Like a viewer's sender, it started at the newest packet of its first poll. | It starts at the first. |
+
+Afterwards, none of 48 runs failed. In 5 of them, the first packet arrived after a later one.
+
 ## Open cases
-- **A recording's first sound.** With 24 copies of `TestRecordingSurvivesARollingRestart` on four cores, 3 of the 18 that reached the check lacked their first 1, 7 and 20 audio packets. In the others, sound and picture
-  started at the same microsecond. So the lost packets do not precede the first keyframe, which was our guess, and the publisher's first poll has only one of them. The hop that loses them is not known.
 - **`TestFleetFitsAFullUplink/share=0.9`** failed in 2 of about 300 runs since the bundles. Its second highest load reaches 1.17 in passing runs, against a limit of 1.2. The uplink's first measurement can be a fifth too high.

@@ -29,6 +29,23 @@ In `TestShoppingShowFromStartToEnd` on loopback, Chromium fired at the cue's own
 frames, and fired at most one frame (33 ms) later. The test at first passed even if a new origin discarded the directory's answer, because
 in a small region the origin is a replica and received its own request. An origin now takes only the cues that a request carries.
 
+## Deleted cues
+
+A joiner starts at the cached keyframe, and fired its cues although the backend had deleted or replaced them since. For an auction, that shows a sold lot as open.
+
+| Option | Outcome |
+|---|---|
+| The origin requests a keyframe at each deletion | Many encoders ignore the request, and bids are too frequent. |
+| The relay rewrites the cached keyframe | Parity and a resume within a frame need the same bytes at every relay. |
+| The player waits for a capture time after its join | A browser that catches up gets timestamps of the present, so it cannot tell. |
+| **The player waits for a write time after its join** | Chosen. While a show has a keyed cue, a frame in each 100 ms states when the origin had it, which costs 3 kbit/s. |
+
+The player drops the keyed cues that the latest list lacks. The deletion of the last cue writes an empty list. A joiner's cues are later by the transfer of its backlog and up to 100 ms,
+and by any time by which the origin's clock trails that of its relay. They wait for a silent host, because no frame could carry a deletion. Cues of a show without keys do not wait.
+
+An origin that resumes after a pause reads its queued frames before the registry's messages. So its keyed cues have a lease of 750 ms, which the relay's ticks renew. After a pause,
+they return with a decision or an answered heartbeat. They also return after 4 s without either, because the confirmed cues would otherwise be missing for as long as the voters are.
+
 ## State
 
 Media means live. The SDK already sends a check every 8 s, so one appended byte in the answer gives it the other states. A browser
