@@ -314,3 +314,16 @@ with seeds 8, 9 and 10. `cores32` ran with seeds 8 and 10. For 15 s, one region'
 | Load offered to that backbone over its capacity, median | 0.88, 0.95, 0.92 | 0.89, 0.95 |
 
 [Benchmarks](../docs/benchmarks.md) has the viewers per core.
+
+## Lossy uplinks
+
+These figures are for ffmpeg 9.0.2 at
+2 Mbit/s with its default GOP of 250 frames, a 50 ms round trip with random loss in each direction, and Chromium as the viewer.
+They are from release 0.2.0: the range of three runs of 45 s on a 32-core AMD EPYC.
+
+| Loss | Frames decoded, of about 1,350 | Freezes | Chromium's video buffer | Concealed audio |
+|---|---|---|---|---|
+| 0% | 1,348 to 1,350 | 0 | 40 to 59 ms | 0% |
+| 0.5% | 1,348 to 1,349 | 0 | 52 to 78 ms | 0.2% |
+| 2% | 1,349 to 1,350 | 0 | 97 to 120 ms | 1.6 to 1.9% |
+| 5% | 1,350 to 1,351 | 0 | 125 to 158 ms | 4.2 to 4.8% |

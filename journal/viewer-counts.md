@@ -67,4 +67,4 @@ each moving viewer twice for a second.
 
 `BenchmarkGlobalList` has 20,000 shows on six relays, all in one process on three shared cores of a 2.8 GHz Xeon. Three runs took 42 to 44 ms a call, and
 0.066 to 0.068 CPU-seconds, which include the registry's leader and the test's own checks. The first call took 0.43 to 0.46 s.
-In a simulation, 2,500 shows with steady counts add under 10% to the bytes of none. [backend-reference.md](../docs/backend-reference.md#measurements) has the figures of real processes. Hundreds of relays were not measured.
+In a simulation, 2,500 shows with steady counts add under 10% to the bytes of none. [benchmarks.md](../docs/benchmarks.md#webhooks-counts-and-ends) has the figures of real processes. Hundreds of relays were not measured.
