@@ -27,7 +27,7 @@ Sellers use phones, and the SDK could only play. The WHIP client already had rec
 | A pause takes 1 s of shortage, and the wait for a resumption doubles | Pauses a minute: 4.4 to 2.9 on `lte_city`, 5.6 to 4.0 on `cell_edge`. But the audio's p95 there rose to 3 s. |
 | The estimate grows only as far as the next layer needs | That was the cause: it had grown untested to 6 Mbit/s on a link of 0.5, in 22 of 24 seeds far enough to delay the audio by 2 s. Now in none. With three layers, the two changes cost 17% of the bitrate on `lte_city`. |
 
-**What is left.** A relay notices a paused layer only after 1 s, so its viewers freeze. The publisher could announce the pause, as relays do among themselves.
+**What is left.** The viewers of a paused layer [still freeze briefly](#announcing-a-pause).
 An unreported change costs about four round trips, and a dead origin the silence timeout of 1 s.
 
 ## A change of address
@@ -57,3 +57,16 @@ This is the longest delay in each of the first seconds after a dip of 2 s, in ms
 | Three layers, dip to 1 | 415, 415, 392 | 2,000, 1,210, 459 | 2,000, 1,210, 459 |
 
 In the last row, the paced sender did better. Requiring a short queue before the pacing stops did not restore that. Keyframes take up to 160 ms until the estimate has recovered.
+
+## Announcing a pause
+A relay noticed a paused layer only when it trailed by 1 s. The publisher now sends an RTCP APP packet, and the origin withdraws the rendition as relays do among themselves.
+RTCP BYE could end the track at another server, and the PAUSED message of RFC 7728 needs a negotiation.
+
+These are six runs each with real processes, three layers and one SDK viewer with the default delay. The uplink had a round trip of 55 ms and a policer.
+
+| The policer's rate | Longest gap in the picture, before | After | Time frozen, before | After |
+|---|---|---|---|---|
+| Falls from 3.8 to 1.3 Mbit/s in 17 s | 0.29 to 1.20 s, median 0.66 | 0.17 to 0.41 s, median 0.31 | Median 1.12 s | 0.44 s |
+| 1.5 Mbit/s at once | 1.1 to 3.3 s | 0.9 to 3.0 s | Median 3.2 s | 3.0 s |
+
+The notice gains nothing in the second case, which we did not trace.

@@ -66,6 +66,13 @@ func (h *Host) TakeKeyframeRequest(track media.Track) bool {
 	return h.publication != nil && h.publication.TakeKeyframeRequest(track)
 }
 
+// WithdrawRendition moves the viewers of track to other renditions, until its next keyframe.
+func (h *Host) WithdrawRendition(track media.Track) {
+	if h.publication != nil {
+		h.publication.WithdrawRendition(track)
+	}
+}
+
 // Err returns why the host must be disconnected, or nil.
 func (h *Host) Err() error {
 	if h.publication == nil {

@@ -114,6 +114,13 @@ func (p *Publication) TakeKeyframeRequest(track media.Track) bool {
 	return p.source.Stream.HasKeyframeRequest(track) && p.State() == StateActive && p.source.Stream.TakeKeyframeRequest(track)
 }
 
+// WithdrawRendition is that of the show's Stream, if this publication is its source.
+func (p *Publication) WithdrawRendition(track media.Track) {
+	if p.State() == StateActive {
+		p.source.Stream.WithdrawRendition(track)
+	}
+}
+
 // Close ends the show's generation if this publication is still its source.
 func (p *Publication) Close() { p.onClose(p) }
 

@@ -92,6 +92,9 @@ func (s *layerSet) pollAdaptiveLayers(now time.Time) (deadline time.Time) {
 		backlogDelay = max(backlogDelay, layer.backlog.discardLateFrames(now))
 	}
 	controller.updateTarget(now, backlogDelay, s.layers[0].stream.GetBitrate(media.AudioTrack))
+	for _, sender := range s.senders[min(controller.layerCount, len(s.senders)):] {
+		sender.AnnouncePause(now, s.audio)
+	}
 	for hasAppended := true; hasAppended; {
 		rate := controller.getPacingRate(s.senders[0].GetBytesInFlight(), s.senders[0].GetPath().RTT())
 		deadline, hasAppended = rtpmedia.PollAdaptiveLayers(now, s.audio, s.senders, rate), false

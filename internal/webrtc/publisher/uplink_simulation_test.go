@@ -2,6 +2,7 @@ package publisher
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"testing"
@@ -77,7 +78,9 @@ type uplinkSimulation struct {
 	changeFrame func(layer int, frame *media.Frame)
 	bitrates    []int
 	pauseCount  int
-	tracks      [media.TrackCount]phoneencoder.Track
+	// pauseTimes is when the publisher has first paused each track, and withdrawalTimes when the origin has learned of that.
+	pauseTimes, withdrawalTimes [media.TrackCount]time.Time
+	tracks                      [media.TrackCount]phoneencoder.Track
 }
 
 // newUplinkSimulation fixes the encoders at their maximum unless isAdaptive.
@@ -95,6 +98,8 @@ func newUplinkSimulation(t testing.TB, ranges []BitrateRange, isAdaptive bool, u
 			for index, previous := range s.bitrates {
 				if previous > 0 && bitrates[index] == 0 {
 					s.pauseCount++
+					track := media.FirstVideoTrack + media.Track(index)
+					s.pauseTimes[track] = cmp.Or(s.pauseTimes[track], s.now)
 				}
 			}
 			s.bitrates = bitrates
@@ -127,6 +132,10 @@ func (s *uplinkSimulation) AppendFrame(frame *media.Frame) {
 }
 
 func (*uplinkSimulation) TakeKeyframeRequest(media.Track) bool { return false }
+
+func (s *uplinkSimulation) WithdrawRendition(track media.Track) {
+	s.withdrawalTimes[track] = cmp.Or(s.withdrawalTimes[track], s.now)
+}
 
 func (s *uplinkSimulation) runFor(duration time.Duration) (startTime time.Time) {
 	for startTime = s.now; s.now.Sub(startTime) < duration; s.now = s.now.Add(millisecond) {
@@ -252,6 +261,19 @@ func TestLayersPauseInADipAndResumeAfterIt(t *testing.T) {
 	s.routeDelay = 150 * millisecond // A longer route is no queue.
 	s.runFor(5 * time.Second)
 	requireBitrates(250_000, 800_000, 2_000_000)
+}
+
+func TestOriginLearnsOfAPausedLayer(t *testing.T) {
+	s := newUplinkSimulation(t, threeLayers, true, fastUplink, 1)
+	s.runFor(5 * time.Second)
+	s.limitRate(1200, 6*time.Second)
+	const largest = media.FirstVideoTrack + 2
+	if delay := s.withdrawalTimes[largest].Sub(s.pauseTimes[largest]); delay <= 0 || delay > 200*millisecond {
+		t.Errorf("the origin has learned of the pause after %v, expected at most 200 ms", delay)
+	}
+	if !s.withdrawalTimes[media.FirstVideoTrack].IsZero() {
+		t.Error("the first layer was withdrawn")
+	}
 }
 
 func TestSoundPassesAnEncoderThatIgnoresItsTarget(t *testing.T) {

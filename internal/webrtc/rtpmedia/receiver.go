@@ -251,6 +251,9 @@ func (r *Receiver) findStreamByRID(streams []*inboundStream, header *rtp.Header,
 func (r *Receiver) HandleRTCP(wallTime time.Time, compound []byte) {
 	now := r.advanceTime(wallTime)
 	for packet := range splitRTCP(compound) {
+		if packet.packetType == rtcp.TypeApplicationDefined {
+			r.handleApplicationPacket(packet.body)
+		}
 		if packet.packetType != rtcp.TypeSenderReport || len(packet.body) < ssrcSize+senderInfoSize {
 			continue
 		}

@@ -110,6 +110,8 @@ type Sender struct {
 	// firstCopyTime is when to repeat the packet firstSequence, or 0.
 	firstCopyTime time.Duration
 	firstSequence uint16
+
+	nextPauseNoticeTime time.Duration
 }
 
 // NewSender returns a Sender for a viewer. It starts at the stream's cached keyframe.
