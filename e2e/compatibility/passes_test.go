@@ -15,6 +15,7 @@ import (
 
 // Each file in testdata/passes is a pass document as an app stores it. The commit in its name wrote it, with the region
 // key of testdata/0.1.0. cc618db is release 0.2.0, whose format 0.3.0 kept. 909628e is 0.3.1, which also opens the version 2 of 7bf61fa.
+// cd46f0f writes version 3.
 func TestStoredPassesOpen(t *testing.T) {
 	issueTime, signingKey := time.Unix(1_800_000_000, 0), auth.KeyFingerprint([]byte("the key."))
 	expiry, otherKey := issueTime.Add(10*time.Minute), auth.KeyFingerprint([]byte("another."))
@@ -26,6 +27,7 @@ func TestStoredPassesOpen(t *testing.T) {
 		"7bf61fa":             {signingKey, expiry},
 		"909628e-short-token": {signingKey, expiry},
 		"909628e-long-token":  {signingKey, expiry.Add(24 * time.Hour)},
+		"cd46f0f":             {signingKey, expiry.Add(24 * time.Hour)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
