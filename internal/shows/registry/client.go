@@ -54,6 +54,7 @@ type Client struct {
 	output        clientMessage
 	calls         map[uint64]*call
 	lastRequestID uint64
+	window        callWindow
 	isConnected   bool
 	// pingTime is that of the latest ping, and silenceTime is since when a pong has been due, or zero.
 	pingTime, silenceTime time.Time
@@ -86,7 +87,7 @@ type call struct {
 func NewClient(options ClientOptions) *Client {
 	c := &Client{options: options, wake: make(signal, 1), calls: map[uint64]*call{}, silenceTime: time.Now()}
 	c.reports = reportTable{latest: map[succession.ConnectionID]*trackedReport{}, unanswered: map[succession.ConnectionID]*trackedReport{}}
-	c.voterOrder = orderVoters(&options)
+	c.voterOrder, c.window.limit = orderVoters(&options), maxCallCount
 	c.events.available = sync.NewCond(&c.mutex)
 	if options.Node.Name != "" {
 		c.session = state.SessionID(rand.Uint64() | 1)
@@ -227,6 +228,7 @@ func (c *Client) handleMessage(message *leaderMessage) {
 		c.clock.addSample(c.pingTime, time.Now(), time.UnixMicro(message.Time))
 		c.isPingUnanswered, c.silenceTime, c.pingDuration = false, time.Time{}, time.Since(c.pingTime)
 		c.minPingDuration = min(c.minPingDuration, c.pingDuration)
+		c.window.finishInterval(c.lastRequestID)
 	}
 	c.sessionCount, c.leaderTime = message.SessionCount, time.UnixMicro(message.Time)
 	c.sendInterval.Store(int64(message.SendInterval))
@@ -241,6 +243,9 @@ func (c *Client) handleMessage(message *leaderMessage) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, answer := range message.Replies {
+		if c.calls[answer.ID] != nil {
+			c.window.recordResult(answer.ID, false)
+		}
 		c.finishCall(answer)
 	}
 	if c.output.CueIndex = max(c.output.CueIndex, message.CueIndex); c.output.CueIndex != 0 || len(c.output.Requests) > 0 {
@@ -267,7 +272,7 @@ func (c *Client) handleDisconnection() {
 			}})
 		}
 	}
-	c.reports.wasRefused = false
+	c.reports.wasRefused, c.window.interval = false, callCounts{}
 	c.output.CueIndex, c.output.Failed, c.events.queue = 0, nil, nil
 }
 

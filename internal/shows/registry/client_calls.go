@@ -2,6 +2,7 @@ package registry
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -14,9 +15,7 @@ import (
 )
 
 const (
-	// maxCallCount is 4 s of the target's 5,000 cues a second.
-	maxCallCount = 20_000
-	retryAfter   = time.Second
+	retryAfter = time.Second
 	// maxEventSize is that of a posted event's Data.
 	maxEventSize = 4096
 )
@@ -28,11 +27,11 @@ func (c *Client) sendRequest(ctx context.Context, sent request) (reply, error) {
 	pending := &call{request: sent, finish: func(answer reply) { replies <- answer }}
 	pending.deadline, _ = ctx.Deadline()
 	c.mutex.Lock()
-	if len(c.calls) < maxCallCount {
+	if c.window.admitCall(len(c.calls)) || !c.isConnected && len(c.calls) < maxCallCount {
 		c.queueRequest(pending)
 	} else {
 		replies <- reply{Refusal: &state.Refusal{
-			Status: http.StatusTooManyRequests, Message: fmt.Sprintf("%d calls of this node wait for the registry", maxCallCount),
+			Status: http.StatusTooManyRequests, Message: fmt.Sprintf("%d calls of this node wait for the registry", len(c.calls)),
 		}}
 	}
 	c.mutex.Unlock()
@@ -50,7 +49,9 @@ func (c *Client) sendRequest(ctx context.Context, sent request) (reply, error) {
 	case <-ctx.Done():
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		delete(c.calls, pending.ID)
+		if delete(c.calls, pending.ID); pending.isSent {
+			c.window.recordResult(pending.ID, errors.Is(ctx.Err(), context.DeadlineExceeded))
+		}
 		for len(c.output.Requests) > 0 && c.calls[c.output.Requests[0].ID] == nil {
 			c.output.Requests = c.output.Requests[1:]
 		}

@@ -91,6 +91,27 @@ func TestOverloadedLeaderRefusesEarlyAndKeepsItsRate(t *testing.T) {
 	}, useLargeSegments, func(_ int, options *registrytest.Options) { options.ApplyDuration = time.Second / capacity })
 }
 
+func TestClientRefusesEarlyOnlyWhileItsCallsExpireAtALiveLeader(t *testing.T) {
+	const rate = 400
+	runDeployment(t, func(d *deployment) {
+		gateways, _ := d.startFleet(2)
+		d.clientDelay.Store(int64(450 * time.Millisecond))
+		postAtRate(gateways, rate, 12*time.Second)
+		if statusCounts := postAtRate(gateways, rate, time.Second); statusCounts[429] < 9*rate/10 {
+			t.Errorf("statuses behind a queue = %v, expected 429 for 90%%", statusCounts)
+		}
+		d.clientDelay.Store(0)
+		postAtRate(gateways, rate, 10*time.Second)
+		if statusCounts := postAtRate(gateways, rate, time.Second); statusCounts[204] != rate {
+			t.Errorf("statuses after the queue = %v, expected only 204", statusCounts)
+		}
+		d.Kill(d.findLeader())
+		if statusCounts := postAtRate(gateways, rate, 5*time.Second); statusCounts[429] != 0 || statusCounts[503] == 0 {
+			t.Errorf("statuses after the leader's death = %v, expected 503 and no 429", statusCounts)
+		}
+	}, useLargeSegments)
+}
+
 // startLargeFleet returns idle relays and origins, which all know the fleet's size.
 func (d *deployment) startLargeFleet() []*testNode {
 	idleNodes, origins := d.startFleet(105)
