@@ -3,7 +3,6 @@ package registry
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"time"
 
@@ -31,7 +30,7 @@ func (c *Client) sendRequest(ctx context.Context, sent request) (reply, error) {
 		c.queueRequest(pending)
 	} else {
 		replies <- reply{Refusal: &state.Refusal{
-			Status: http.StatusTooManyRequests, Message: fmt.Sprintf("%d calls of this node wait for the registry", len(c.calls)),
+			Status: http.StatusTooManyRequests, Message: "the registry is overloaded: this node's earlier calls still wait for it",
 		}}
 	}
 	c.mutex.Unlock()
