@@ -32,6 +32,7 @@ func (r *Relay) sampleHost(ctx context.Context) {
 		r.group.Admission.Overload.RecordHostSample(overload.HostSample{
 			UsedCores:     float64(latest.cpuTime-previous.cpuTime) / float64(latest.time.Sub(previous.time)),
 			SendDropShare: float64(latest.dropCount-previous.dropCount) / float64(latest.sendCount-previous.sendCount+1),
+			IsNetworkLate: r.group.Cascade.GetDelayMeter().IsLate(latest.time),
 		})
 		previous = latest
 	})

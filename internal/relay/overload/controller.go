@@ -33,6 +33,8 @@ type HostSample struct {
 	UsedCores float64
 	// SendDropShare is the part of the sends that the host's own queues dropped.
 	SendDropShare float64
+	// IsNetworkLate is the result of netdelay.Meter.IsLate.
+	IsNetworkLate bool
 }
 
 // Controller derives a relay's Plan from the samples of all its shards, so that one busy shard is no overload. It is
@@ -43,6 +45,7 @@ type Controller struct {
 	mutex         sync.Mutex
 	samples       []Sample // By shard index.
 	sendDropShare float64
+	isNetworkLate bool
 	// busySeconds and pauseSeconds are sums over all shards in the hostSampleSeconds since the latest HostSample.
 	busySeconds, pauseSeconds, hostSampleSeconds float64
 
@@ -67,7 +70,7 @@ func (c *Controller) Plan() *Plan {
 func (c *Controller) RecordHostSample(sample HostSample) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.sendDropShare = sample.SendDropShare
+	c.sendDropShare, c.isNetworkLate = sample.SendDropShare, sample.IsNetworkLate
 	isThrottled := c.busySeconds > throttledBusyRatio*sample.UsedCores*c.hostSampleSeconds
 	if isThrottled {
 		c.cpu.throttleTime = c.updateTime
@@ -127,7 +130,7 @@ func (c *Controller) mergeSamples(total *Sample) {
 func (c *Controller) makePlan(now time.Time, total *Sample) *Plan {
 	plan := &Plan{
 		LoweredCount: total.loweredCount, SuspendedCount: total.suspendedCount,
-		Utilization: c.cpu.meanBusyShare / usableShare,
+		Utilization: c.cpu.meanBusyShare / usableShare, IsNetworkLate: c.isNetworkLate,
 	}
 	if c.cpu.capacity > 0 {
 		c.planDegradation(now, plan, total)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/availability"
+	"github.com/liverelay/liverelay/internal/congestion"
 	"github.com/liverelay/liverelay/internal/media"
 )
 
@@ -181,6 +182,17 @@ func TestOneBusyShardOfThreeIsNoOverload(t *testing.T) {
 	r.setCapacityShare(0.9)
 	if step := r.runFor(10 * time.Second); step != StepNone {
 		t.Errorf("step = %d, expected none", step)
+	}
+}
+
+func TestLateNetworkSelectsOnlyLargeBatches(t *testing.T) {
+	r := newFluidRelay(1, 100, 1)
+	for _, isLate := range []bool{true, false} {
+		r.RecordHostSample(HostSample{UsedCores: 1, IsNetworkLate: isLate})
+		step, plan := r.runFor(time.Second), r.Plan()
+		if step != StepNone || plan.IsActive() != isLate || plan.Limits(0) != (congestion.ServiceLimits{UsesLargeBatches: isLate}) {
+			t.Errorf("late = %v: plan = %+v, expected large batches only while late, and no other step", isLate, plan)
+		}
 	}
 }
 

@@ -72,6 +72,9 @@ type Plan struct {
 	// LoweredCount and SuspendedCount are the viewers with a capped rendition, and without video.
 	LoweredCount, SuspendedCount int
 
+	// IsNetworkLate selects large batches and overload hints. Otherwise a long round trip would end the bundles, and
+	// triple the packets in the queue that causes it. See journal/fleet-collapse.md.
+	IsNetworkLate bool
 	// IsShortOfCPU selects large batches and overload hints, and stops optional work.
 	IsShortOfCPU                    bool
 	renditionLevel, suspensionLevel level
@@ -85,12 +88,14 @@ type Plan struct {
 }
 
 // IsActive reports whether the shards must pass a Sample, and apply the Plan, in each maintenance interval.
-func (p *Plan) IsActive() bool { return p.IsShortOfCPU || p.maxSpeed > 0 || p.hasHeavyLoss }
+func (p *Plan) IsActive() bool {
+	return p.IsShortOfCPU || p.IsNetworkLate || p.maxSpeed > 0 || p.hasHeavyLoss
+}
 
 // Limits returns the service of the viewers of rank.
 func (p *Plan) Limits(rank Rank) congestion.ServiceLimits {
 	return congestion.ServiceLimits{
-		UsesLargeBatches:  p.IsShortOfCPU,
+		UsesLargeBatches:  p.IsShortOfCPU || p.IsNetworkLate,
 		MaxBitrate:        p.renditionLevel.pickBitrate(rank, renditionCaps),
 		MaxSpeed:          p.maxSpeed,
 		SuspensionBitrate: p.suspensionLevel.pickBitrate(rank, suspensionBitrates),

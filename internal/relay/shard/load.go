@@ -140,7 +140,7 @@ func (s *Shard) limitViewers(now time.Time) {
 	switch {
 	case now.Sub(s.load.longWaitTime) < hintLifetime:
 		hint = chunk.OverloadHint{SilenceTimeout: chunk.MaxHintedSilenceTimeout, Lifetime: hintLifetime}
-	case plan.Step == overload.StepSuspension:
+	case plan.Step == overload.StepSuspension, plan.IsNetworkLate:
 		hint = chunk.OverloadHint{SilenceTimeout: chunk.LongHintedSilenceTimeout, Lifetime: hintLifetime}
 	case plan.IsShortOfCPU:
 		hint = chunk.OverloadHint{SilenceTimeout: s.load.updateHintedTimeout(now, wait), Lifetime: hintLifetime}
