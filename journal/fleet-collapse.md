@@ -1,7 +1,7 @@
 # The collapse of `big-night` on 128 machines
 
 One run of 322572a7 at `fleet`, with 600 relays, 129 origins and 20,000 shows ([its table](where-the-time-goes.md)). It played for 20 s, collapsed in all ten regions, and did not recover.
-**The run has not been repeated.** [Real processes behind a packet limit](#one-delay-for-all-timeouts) now reproduce the collapse. With the fixes they add almost no load, but still recover slowly with little headroom.
+[Real processes behind a packet limit](#one-delay-for-all-timeouts) reproduce the collapse. [Later runs](#the-repeated-runs) survived the surge and the zone, and showed three further causes.
 
 ## Timeline
 The sources are each machine's progress lines, the first time of each log message at each node, and the final counters of the 570 relays and origins that still answered. There is no time series of any counter, and no profile.
@@ -108,8 +108,58 @@ big-night's failures [at 14 and 21% steal time](results.md#big-night-and-stolen-
 Two more causes of searches showed there. A link reports a packet's frames before its keepalive, so the frame that ended a gap made its own parent a suspect. The simulation reports them in the other order.
 A relay's timers also fired before it had read the datagrams of its own pause. Fixing both cut the subscriptions opened a second from 55 and 39 to 32 and 19, at a share of 30%. Recovery p95 was 3.2 and 3.4 s against 2.6 and 2.3.
 
+## The repeated runs
+Both had the delay meter. The surge and the zone's loss no longer spread, and at most 2 relays were isolated at a time, instead of 628 in the run. The region's loss overloaded the two regions that took its crowd, and no others.
+
+| All machines | 20b34c6d, seed 3003, 128 machines | 03903576, seed 3004, 140 machines |
+|---|---|---|
+| First frame p99, ms: before the surge; until the region's loss | 549; 2,020 | 732; 1,430 |
+| Recovery p95, s: the zone; the region | 3.6; 24 | 3.0; 35 |
+| Affected viewers who were stranded, % | 19 | 15 |
+| Recovery of the hosts, p95, ms | 3,591 | 1,951 |
+| Posts whose first attempt failed, %: before the surge; in all | 4.9; 71 | 96; 42 |
+| Calls between nodes before the surge, MB/s | 77 | 51 to 62 |
+| Violations: cues lost; events lost; false ends | 1; 2; 1 | 3; 0; 0 |
+
+### Every end reached every poll
+In the first run, the stores' cores tripled at time 0, when the backend began to end shows and ban users, 19 times a second. Each such write ended the long polls of all nodes at their three stores, and those between 30 stores and 30 peers.
+Stores without a voter sent 0.4 to 2.3 MB/s each. A wrong guess: the counts, whose readings begin at the same time.
+
+The writer calls every member itself, so the polls only repair and renew the lease. They now begin at least 250 ms apart, and 1 s between regions. In `TestPollsDoNotGrowWithTheWrites`, a write causes 21 polls and pushes instead of 113.
+A poll after such a pause is held for less time, so the lease's margin is the same. **Each write still costs every relay and gateway a call and an fsync,** and their disks were busy a fifth of the time. Only one writer per region could combine more.
+
+### All hosts went to the nearest region
+Two regions with 18% of the origins got all 4,000 hosts of the dead one, and one of them then had four times its own. A publisher knows only an ordered list of gateways.
+
+| Option | Outcome |
+|---|---|
+| The publisher draws among its further gateways | It cannot tell another zone of its region from another continent. Not built. |
+| A gateway refuses hosts from other regions once it has grown by half | Each refusal costs a round trip, and it would need every region's load. Not built. |
+| **The backend draws each seller's second region** | The sizing guide now asks for it, and the load tool does it. In the second run, each region's hosts grew by 19 to 54%, and their recovery fell from 3,591 to 1,951 ms. |
+
+### A queue tripled the packets
+Viewers fill the nearest regions to 75% of their spare `relay.capacity`, which these machines' networks could not carry. The relays there then sent 130 to 190 datagrams a second per viewer, against about 30 elsewhere, and stayed saturated to the end.
+A long round trip ends the bundles, so each audio frame takes a packet, and heavy loss adds a copy and repairs to each. In virtual time, for 64 kbit/s of video with audio, as the mean of five seeds:
+
+| Packets a second (video frames of 30) | 60 ms, 1% loss | 250 ms, 10% | 600 ms, 10% | 600 ms, 30% | 600 ms, 50% |
+|---|---|---|---|---|---|
+| Before | 29 (29) | 75 (29) | 128 (27) | 165 (25) | 191 (10) |
+| **Large batches, as for a relay that lacks CPU time** | 15 (29) | 35 (29) | 42 (28) | 66 (26) | 141 (11) |
+| Those, without optional parity, and repairs wait for their batch | 15 (29) | 28 (29) | 35 (26) | 59 (12) | 79 (6) |
+
+A relay now selects large batches while its network is late. The last row lost too many frames. A rule in each session, from its own round trip or loss, would also hit single viewers on distant links, and has no hint that keeps them from resuming.
+At 2 Mbit/s, the batches change the packets by under a fifth.
+
+### The violations
+| Violation | Cause | State |
+|---|---|---|
+| A show had neither `show.live` nor `show.ended` | It was the second of its name, lasted 3 s, and its end reached the overloaded registry before its first report. | Fixed, unless a third show of the name is already live |
+| A show ended 4 s after its restart | The first attempt of the earlier `/end` had timed out, and took effect 14 s after it was sent, through a saturated region. | Left. The gateway cannot tell it from a new end. |
+| Three viewers missed a confirmed cue | The host had just reached a new origin, which goes on air after a short wait even if the registry has not answered. | Left: going live needs no quorum. |
+| One viewer fired a cue 2.3 s after its 204, where 2 are allowed | Its region was saturated. We did not trace it. | Left |
+
 ## What is left, by expected gain
-1. **Repeat the run,** which now writes `counters.csv`, and once without faults.
+1. **Regions accept viewers that their network cannot carry.** The measured capacity covers a relay's CPU time and its uplink's bytes, and no limit on packets that it shares with others.
 2. **The slow recovery with little headroom.** In one such run, bans that missed the stores were broadcast, and then written and pushed by every member: 300 calls a second, and twice the polls. The ticket store got 150 calls a second instead of 10,
    which we have not traced. Viewers that had moved needed 1.4 times the subscriptions and twice the links afterwards.
 3. **The viewers do not degrade in proportion.** At 0.7 of the demand all of them freeze, because each of a frame's hops passes the queue. No priority protects some shows.

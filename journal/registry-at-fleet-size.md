@@ -98,10 +98,31 @@ The counts are now missing after 1 s as before, but the stream stays open for 3 
 
 A gateway's first list waits at most 850 ms for the other regions, and a list of 20,000 shows takes 44 ms more. Beside 5,000 posts a second, the leader's part took 191 ms at the median of four, and 304 ms at most.
 
+## A queue before the leader
+
+In [two more runs](fleet-collapse.md#the-repeated-runs), most posts got 503 for minutes, under a stable leader. In the first, one machine had all five voters and five more stores, so the load tool now spreads the stores.
+In the second, the leader's machine lost a fifth of its time, and the leader took 2.0 to 2.3 cores from the first post on. The next leader sent 20 MB/s, near the limit of its machine's network. Applying took an eighth of a leader's profile, and nothing else more.
+
+Once posts expire, each of 20,000 shows repeats its own, which is about 12,000 attempts a second. They wait in the network, so the leader sees no lag to refuse by, and only drops or commits them too late.
+
+| Option | Outcome |
+|---|---|
+| Refuse while the oldest call is over 700 ms old | A post also waits for its origin, so a dead origin would cause refusals. Not built. |
+| Halve a limit at each expired call | A leader's death would then cause 429 for seconds. Not built. |
+| **Halve the limit on pending calls at a pong, if over a fifth of them have expired since the last** | A pong proves that the leader lives, and a fifth is far above the losses of a healthy path. |
+
+`TestRegistryFleetBenchmark`, with all its traffic behind `tc tbf rate 50mbit latency 1500ms`, one run each on four busy cores. Of the 75,000 posts from 15 to 30 s:
+
+| | 202 or 204 | 429 | 503 |
+|---|---|---|---|
+| Before | 0 | 0 | 74,986 |
+| With the limit | 14,375 | 52,975 | 7,621 |
+
+The first success came 10 s after the onset, because the queue delays the pongs too.
+
 ## Unproven, and left
 
-- **The fleet was not run again.**
 - Real machines add their own delay, so posts may miss 500 ms at p99 if large regions are far from the leader. The leader does not move to the best region.
-- A queue before the leader, in the network or at a gateway, still gives 503 at the deadline and not an early 429.
+- A leader on a slow machine stays the leader.
 - A list is one message, and the posts of its gateway wait behind it. TCP's slow start on a real backbone was not measured.
 - Nodes that start together know no session count, and still dial all voters once.
