@@ -109,7 +109,7 @@ Two more causes of searches showed there. A link reports a packet's frames befor
 A relay's timers also fired before it had read the datagrams of its own pause. Fixing both cut the subscriptions opened a second from 55 and 39 to 32 and 19, at a share of 30%. Recovery p95 was 3.2 and 3.4 s against 2.6 and 2.3.
 
 ## The repeated runs
-Both had the delay meter. The surge and the zone's loss no longer spread, and at most 2 relays were isolated at a time, instead of 628 in the run. The region's loss overloaded the two regions that took its crowd, and no others.
+Both had the delay meter. The surge and the zone's loss no longer spread, and about 2 relays were isolated at the worst time, where 628 nodes had been. The region's loss overloaded the two regions that took its crowd, and no others.
 
 | All machines | 20b34c6d, seed 3003, 128 machines | 03903576, seed 3004, 140 machines |
 |---|---|---|
@@ -129,13 +129,13 @@ The writer calls every member itself, so the polls only repair and renew the lea
 A poll after such a pause is held for less time, so the lease's margin is the same. **Each write still costs every relay and gateway a call and an fsync,** and their disks were busy a fifth of the time. Only one writer per region could combine more.
 
 ### All hosts went to the nearest region
-Two regions with 18% of the origins got all 4,000 hosts of the dead one, and one of them then had four times its own. A publisher knows only an ordered list of gateways.
+Two regions with 21 of the 105 remaining origins got all 4,000 hosts of the dead one, and one of them then had four times its own. A publisher knows only an ordered list of gateways.
 
 | Option | Outcome |
 |---|---|
 | The publisher draws among its further gateways | It cannot tell another zone of its region from another continent. Not built. |
 | A gateway refuses hosts from other regions once it has grown by half | Each refusal costs a round trip, and it would need every region's load. Not built. |
-| **The backend draws each seller's second region** | The sizing guide now asks for it, and the load tool does it. In the second run, each region's hosts grew by 19 to 54%, and their recovery fell from 3,591 to 1,951 ms. |
+| **The backend draws each seller's second region** | The sizing guide now asks for it, and the load tool does it. In the second run, each region's hosts grew by 21 to 54%, and their recovery fell from 3,591 to 1,951 ms. |
 
 ### A queue tripled the packets
 Viewers fill the nearest regions to 75% of their spare `relay.capacity`, which these machines' networks could not carry. The relays there then sent 130 to 190 datagrams a second per viewer, against about 30 elsewhere, and stayed saturated to the end.
@@ -155,8 +155,8 @@ At 2 Mbit/s, the batches change the packets by under a fifth.
 |---|---|---|
 | A show had neither `show.live` nor `show.ended` | It was the second of its name, lasted 3 s, and its end reached the overloaded registry before its first report. | Fixed, unless a third show of the name is already live |
 | A show ended 4 s after its restart | The first attempt of the earlier `/end` had timed out, and took effect 14 s after it was sent, through a saturated region. | Left. The gateway cannot tell it from a new end. |
-| Three viewers missed a confirmed cue | The host had just reached a new origin, which goes on air after a short wait even if the registry has not answered. | Left: going live needs no quorum. |
-| One viewer fired a cue 2.3 s after its 204, where 2 are allowed | Its region was saturated. We did not trace it. | Left |
+| Three viewers missed a confirmed cue | The host had just connected, and its origin goes on air after a short wait even if the registry has not answered. | Left: going live needs no quorum. |
+| One viewer fired a cue 40 ms after a frame that had to follow it | Its region was saturated. We did not trace it. | Left |
 
 ## What is left, by expected gain
 1. **Regions accept viewers that their network cannot carry.** The measured capacity covers a relay's CPU time and its uplink's bytes, and no limit on packets that it shares with others.

@@ -101,7 +101,7 @@ A gateway's first list waits at most 850 ms for the other regions, and a list of
 ## A queue before the leader
 
 In [two more runs](fleet-collapse.md#the-repeated-runs), most posts got 503 for minutes, under a stable leader. In the first, one machine had all five voters and five more stores, so the load tool now spreads the stores.
-In the second, the leader's machine lost a fifth of its time, and the leader took 2.0 to 2.3 cores from the first post on. The next leader sent 20 MB/s, near the limit of its machine's network. Applying took an eighth of a leader's profile, and nothing else more.
+In the second, the leader's machine lost 14% of its time, and the leader took 2.0 to 2.3 cores from the first post on. The next leader sent 20 MB/s, near the limit of its machine's network. Applying took an eighth of a leader's profile, and nothing else more.
 
 Once posts expire, each of 20,000 shows repeats its own, which is about 12,000 attempts a second. They wait in the network, so the leader sees no lag to refuse by, and only drops or commits them too late.
 
