@@ -47,7 +47,6 @@ type linkUse struct {
 
 // handleArrival sees each frame when it becomes decodable.
 func (v *Viewer) handleArrival(now time.Time, frame *media.Frame) {
-	v.recordCueArrival(now, frame)
 	if v.follower == nil {
 		v.guestList.readFrame(now, frame)
 	}

@@ -78,24 +78,6 @@ type cueFrame struct {
 	presentationTime time.Time
 }
 
-// cueJoin is the start of one engine's playback.
-type cueJoin struct {
-	engine *viewer.Engine
-	// arrivalTime is that of the engine's first frame.
-	arrivalTime time.Time
-	filter      cue.JoinFilter
-}
-
-func (v *Viewer) recordCueArrival(now time.Time, frame *media.Frame) {
-	if v.options.OnCue == nil {
-		return
-	}
-	if v.cueJoin.engine != v.engine {
-		v.cueJoin = cueJoin{engine: v.engine, arrivalTime: now}
-	}
-	v.cueJoin.filter.AddFrame(frame)
-}
-
 func (v *Viewer) queueCues(frame *media.Frame, presentationTime time.Time) {
 	if v.options.OnCue == nil || !cue.HasMessages(frame) {
 		return
@@ -130,12 +112,7 @@ func (v *Viewer) fireCues(now time.Time, hasEnded bool) {
 		if !hasEnded && cue.HasExpiredMessage(next.frame, arrivalTime) && !v.engine.VerifyRelayTime(now, next.frame.ArrivalTime) {
 			return
 		}
-		joinTime, _ := v.engine.ConvertToRelayTime(v.cueJoin.arrivalTime)
-		messages, isDecided := v.cueJoin.filter.ReadCues(&v.cues, next.frame, joinTime)
-		if !isDecided && !hasEnded {
-			return
-		}
-		for _, message := range messages {
+		for _, message := range v.cues.ReadCues(next.frame) {
 			if postTime := message.GetPostTime(); !message.IsExpired(arrivalTime) {
 				v.options.OnCue(Cue{
 					ID: message.ID, Key: message.Key, Data: message.Data, PostTime: postTime, Age: max(relayTime.Sub(postTime), 0),

@@ -76,7 +76,6 @@ type Viewer struct {
 	showState control.ShowState
 	cues      cue.Reader
 	cueFrames []cueFrame
-	cueJoin   cueJoin
 	guestList guestList
 }
 

@@ -86,7 +86,7 @@ func TestCueFiresOnItsFrameIfItsMessageIsLate(t *testing.T) {
 	page := openPlayerPage(t)
 	requireNoError(t, page.Run(`window.Worker = class extends Worker {
 		set onmessage(handleMessage) {
-			super.onmessage = (event) => event.data.includes("sale") ? (window.heldMessage ??= { event, handleMessage }) : handleMessage(event);
+			super.onmessage = (event) => event.data === "ready" ? handleMessage(event) : (window.heldMessage ??= { event, handleMessage });
 		}
 	}; 0`))
 	page.startHost(sdkShow, fmt.Sprintf(patternInput, 30))

@@ -31,20 +31,24 @@ in a small region the origin is a replica and received its own request. An origi
 
 ## Deleted cues
 
-A joiner starts at the cached keyframe, and fired its cues although the backend had deleted or replaced them since. For an auction, that shows a sold lot as open.
+A joiner starts at the cached keyframe, and fires its cues although the backend had deleted or replaced them since. For an auction, that shows a sold lot as open.
 
 | Option | Outcome |
 |---|---|
 | The origin requests a keyframe at each deletion | Many encoders ignore the request, and bids are too frequent. |
 | The relay rewrites the cached keyframe | Parity and a resume within a frame need the same bytes at every relay. |
 | The player waits for a capture time after its join | A browser that catches up gets timestamps of the present, so it cannot tell. |
-| **The player waits for a write time after its join** | Chosen. While a show has a keyed cue, a frame in each 100 ms states when the origin had it, which costs 3 kbit/s. |
+| The player waits for a write time after its join | Built, and dropped. While a show has a keyed cue, a frame in each 100 ms states when the origin had it, which costs 3 kbit/s. |
+| **A cue belongs to its frames** | Kept. A joiner fires what a viewer who had joined at that keyframe would have. |
 
-The player drops the keyed cues that the latest list lacks. The deletion of the last cue writes an empty list. A joiner's cues are later by the transfer of its backlog and up to 100 ms,
+In [the experiment](../experiments/cue-join-filter/README.md), the player drops the keyed cues that the latest list lacks. The deletion of the last cue writes an empty list. A joiner's cues are later by the transfer of its backlog and up to 100 ms,
 and by any time by which the origin's clock trails that of its relay. They wait for a silent host, because no frame could carry a deletion. Cues of a show without keys do not wait.
 
 An origin that resumes after a pause reads its queued frames before the registry's messages. So its keyed cues have a lease of 750 ms, which the relay's ticks renew. After a pause,
 they return with a decision or an answered heartbeat. They also return after 4 s without either, because the confirmed cues would otherwise be missing for as long as the voters are.
+
+We merged that design, and took it out again. It breaks the stronger promise that no viewer sees a frame without the confirmed cues before it (`confirmed_cue_lost`), for every joiner of a show with a keyed cue.
+The load tool would not have shown that, because it reads the cues below the SDK's filter. The gain is small: a deletion never takes a cue back from the viewers who have fired it.
 
 ## State
 

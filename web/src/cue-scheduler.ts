@@ -3,7 +3,6 @@
 import { callApp } from "./compatibility.js";
 import { type Cue, CueFilter } from "./cues.js";
 import type { FrameMessages } from "./frame-reader.js";
-import { JoinFilter } from "./join-filter.js";
 import type { Presentation } from "./presentation.js";
 import type { RelayClock } from "./relay-clock.js";
 
@@ -21,8 +20,6 @@ const PRESENTATION_TIMEOUT_MS = 3000;
 const CLOCK_TIMEOUT_MS = 2500;
 /** The usual time from a frame's capture to the origin. The SDK assumes the same for a cue in the audio. */
 const UPLINK_DELAY_MS = 50;
-/** Exceeds the connections that a player has at once. */
-const MAX_CONNECTION_COUNT = 8;
 
 export class CueScheduler {
   readonly #filter: CueFilter;
@@ -30,10 +27,8 @@ export class CueScheduler {
   /** Oldest first. */
   #pendingCues: PendingCue[] = [];
   #onAllFired?: () => void;
-  /** The frames that wait for the relay's time, or for the decision of their connection's JoinFilter. */
+  /** The frames that wait for the relay's time. */
   #heldFrames: { frame: FrameMessages; arrivalTime: number }[] = [];
-  /** By `peerIndex`, oldest first. */
-  readonly #joinFilters = new Map<number, JoinFilter>();
   /** When the first of them arrived. Later frames do not wait again after the timeout. */
   #waitStartTime = Infinity;
 
@@ -58,10 +53,7 @@ export class CueScheduler {
   }
 
   handleFrame(frame: FrameMessages): void {
-    const arrivalTime = performance.now();
-    if (!this.#joinFilters.has(frame.peerIndex)) this.#addConnection(frame.peerIndex, arrivalTime);
-    this.#joinFilters.get(frame.peerIndex)!.addFrame(frame);
-    if (frame.messages.length > 0) this.#heldFrames.push({ frame, arrivalTime });
+    this.#heldFrames.push({ frame, arrivalTime: performance.now() });
     this.update();
   }
 
@@ -87,23 +79,12 @@ export class CueScheduler {
     this.#isStopped = true;
   }
 
-  #addConnection(peerIndex: number, arrivalTime: number): void {
-    this.#joinFilters.set(peerIndex, new JoinFilter(this.clock, this.#filter, arrivalTime));
-    for (const index of [...this.#joinFilters.keys()].slice(0, -MAX_CONNECTION_COUNT)) this.#joinFilters.delete(index);
-    this.#heldFrames = this.#heldFrames.filter(({ frame }) => this.#joinFilters.has(frame.peerIndex));
-  }
-
   #releaseFrames(): void {
-    const waitingPeers = new Set<number>();
-    this.#heldFrames = this.#heldFrames.filter(({ frame, arrivalTime }) => {
-      const messages = waitingPeers.has(frame.peerIndex) ? undefined : this.#joinFilters.get(frame.peerIndex)!.selectMessages(frame);
-      if (messages) this.#scheduleCues({ ...frame, messages }, arrivalTime);
-      else waitingPeers.add(frame.peerIndex);
-      return !messages;
-    });
+    for (const { frame, arrivalTime } of this.#heldFrames.splice(0)) this.#scheduleCues(frame, arrivalTime);
   }
 
-  #scheduleCues({ peerIndex, kind, rtpTimestamp, messages, writeTime = NaN }: FrameMessages, arrivalTime: number): void {
+  #scheduleCues({ peerIndex, kind, rtpTimestamp, messages }: FrameMessages, arrivalTime: number): void {
+    const writeTime = messages[0]?.time_ms ?? NaN;
     for (const message of messages) {
       const buildCue = this.#filter.admitMessage(message, writeTime, arrivalTime);
       if (buildCue) {

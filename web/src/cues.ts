@@ -27,10 +27,6 @@ export class CueFilter {
 
   constructor(private readonly clock: RelayClock) {}
 
-  isKnown(id: string): boolean {
-    return this.#knownIds.has(id);
-  }
-
   /**
    * Returns a function that builds the cue when it fires, unless the cue is known, has expired in a cache, or follows an
    * unknown one. `writeTime` is when the origin had the frame, and `arrivalTime` the `performance.now()` when the page had it.

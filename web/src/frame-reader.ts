@@ -21,17 +21,13 @@ export interface GuestList {
   guests: Guest[];
 }
 
-/** A receiver's first frame, a keyframe, or one that has any message or changes the presentation delay. */
+/** A frame that has cues or a guest list, or changes the presentation delay. */
 export interface FrameMessages {
   /** Identifies the connection that has delivered the frame. */
   peerIndex: number;
   kind: string;
   rtpTimestamp: number;
   messages: CueMessage[];
-  /** Whether this is a video frame whose `messages` are all cues of the show. */
-  hasAllCues: boolean;
-  /** When the origin had the frame, if it states that. */
-  writeTime?: number;
   /** The presentation delay, if it differs from that of the connection's previous video frame. It starts at 0. */
   delayMs?: number;
   guestList?: GuestList;
@@ -46,11 +42,10 @@ type ReceiverOptions = Pick<FrameMessages, "peerIndex" | "kind"> & { holdMs: num
 function readFrames({ readable, writable }: EncodedStreams, { peerIndex, kind, holdMs }: ReceiverOptions, post: (json: string) => void): void {
   const cueMarker = "liverelay-cues-1";
   const delayMarker = "liverelay-time-1";
-  const writeTimeMarker = "liverelay-sent-1";
   // No cue's data can match, because the marker would end in a string, and `revision` follow that string at once.
   const guestListPattern = /liverelay-gsts-1(\{"revision":\d+,"guests":\[(?:"(?:[^"\\]|\\.)*"|[^"\]])*\]\})/;
   const decoder = new TextDecoder();
-  // A keyframe without a delay means 0, and one without cues means none. Chromium also delivers a keyframe whose first packets are lost, without its SPS.
+  // A keyframe without a delay means 0. Chromium also delivers a keyframe whose first packets are lost, without its SPS.
   const listSeiPayloads = (data: Uint8Array) => {
     const payloads: string[] = [];
     for (let index = 0; index + 3 < data.length; index++) {
@@ -58,7 +53,7 @@ function readFrames({ readable, writable }: EncodedStreams, { peerIndex, kind, h
       const nalType = data[index + 3] & 0x1f;
       const isSlice = nalType === 1 || nalType === 5;
       if (isSlice) break;
-      if (nalType === 7) payloads.push(`${delayMarker}0`, `${cueMarker}[]`);
+      if (nalType === 7) payloads.push(`${delayMarker}0`);
       const isUserData = nalType === 6 && data[index + 4] === 5;
       if (!isUserData) continue;
       let sizeIndex = index + 5;
@@ -77,11 +72,7 @@ function readFrames({ readable, writable }: EncodedStreams, { peerIndex, kind, h
     for (let index = text.indexOf(cueMarker); index >= 0; index = text.indexOf(cueMarker, index + 1)) paddings.push(text.slice(index));
     return paddings;
   };
-  const findNumber = (payloads: string[], marker: string) => {
-    const text = payloads.filter((payload) => payload.startsWith(marker)).pop()?.slice(marker.length);
-    return text ? Number(text) : undefined;
-  };
-  const parseMessages = (payloads: string[]): CueMessage[] | undefined => {
+  const parseMessages = (payloads: string[]): unknown[] => {
     for (const payload of payloads) {
       try {
         const messages = payload.startsWith(cueMarker) && JSON.parse(payload.slice(cueMarker.length));
@@ -90,7 +81,7 @@ function readFrames({ readable, writable }: EncodedStreams, { peerIndex, kind, h
         // The marker is in the previous packet, or inside a cue's data.
       }
     }
-    return undefined;
+    return [];
   };
   const parseGuestList = (payloads: string[]): unknown => {
     const json = payloads.map((payload) => payload.match(guestListPattern)?.[1]).find(Boolean);
@@ -105,15 +96,13 @@ function readFrames({ readable, writable }: EncodedStreams, { peerIndex, kind, h
   let previousDelayMs = 0;
   const transform = (frame: EncodedFrame, controller: TransformStreamDefaultController<EncodedFrame>) => {
     const payloads = (kind === "video" ? listSeiPayloads : listPaddings)(new Uint8Array(frame.data));
-    const delayMs = findNumber(payloads, delayMarker) ?? previousDelayMs;
-    const list = parseMessages(kind === "video" ? [...payloads].reverse() : payloads);
-    const writeTime = list?.[0]?.time_ms ?? findNumber(payloads, writeTimeMarker);
+    const delayText = payloads.filter((payload) => payload.startsWith(delayMarker)).pop()?.slice(delayMarker.length);
+    const delayMs = delayText ? Number(delayText) : previousDelayMs;
+    const messages = parseMessages(payloads);
     const guestList = parseGuestList(payloads);
-    const isFirstFrame = releaseTime === undefined;
-    if (isFirstFrame || list || writeTime || guestList || delayMs !== previousDelayMs) {
+    if (messages.length > 0 || guestList || delayMs !== previousDelayMs) {
       const rtpTimestamp = frame.getMetadata().rtpTimestamp ?? frame.timestamp;
-      const cues = { messages: list ?? [], hasAllCues: kind === "video" && list !== undefined, writeTime };
-      post(JSON.stringify({ peerIndex, kind, rtpTimestamp, ...cues, guestList, delayMs: delayMs === previousDelayMs ? undefined : delayMs }));
+      post(JSON.stringify({ peerIndex, kind, rtpTimestamp, messages, guestList, delayMs: delayMs === previousDelayMs ? undefined : delayMs }));
     }
     previousDelayMs = delayMs;
     releaseTime ??= performance.now() + holdMs;

@@ -206,7 +206,8 @@ export class Player extends Viewer<PlayerOptions> {
 
   protected override handleFrame(frame: FrameMessages): void {
     if (frame.guestList) this.#handleGuestList(frame.guestList);
-    if (frame.messages.length > 0 || frame.delayMs !== undefined) this.view.presentation.handleFrame(frame);
+    if (frame.messages.length === 0 && frame.delayMs === undefined) return;
+    this.view.presentation.handleFrame(frame);
     this.#cues?.handleFrame(frame);
   }
 

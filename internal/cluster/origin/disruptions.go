@@ -14,8 +14,6 @@ const (
 	// After one of minBacklogPause, the frames of backlogDuration may have been queued at its start, and are no sign of life.
 	minBacklogPause = 2 * time.Second
 	backlogDuration = time.Second
-	// registryProbeTime exceeds the interval in which a relay with a publisher asks the registry for an answer.
-	registryProbeTime = 750 * time.Millisecond
 	// registryReturnSpread is how much later than one relay another may reach the registry again, because of its redial interval.
 	registryReturnSpread = 4 * time.Second
 )
@@ -36,13 +34,6 @@ func (d *pauseDetector) recordTick(now time.Time) {
 // limitSilence returns the part of a silence until now that has followed the latest pause.
 func (d *pauseDetector) limitSilence(now time.Time, silence time.Duration) time.Duration {
 	return min(silence, now.Sub(d.resumeTime))
-}
-
-// mayLackDecisions reports whether the registry may have decisions from the latest pause that have not arrived. silence is
-// for how long it has owed an answer.
-func (d *pauseDetector) mayLackDecisions(now time.Time, silence time.Duration) bool {
-	elapsed := now.Sub(d.resumeTime)
-	return elapsed-silence < registryProbeTime && elapsed < registryReturnSpread
 }
 
 // isAfterBacklog reports whether what arrives at arrivalTime was sent after the latest long pause.

@@ -76,7 +76,6 @@ type Publication struct {
 	// waitingCache is set before StateActive, so that a takeover waits for no keyframe.
 	waitingCache *media.Stream
 	cues         cue.Writer
-	cueLease     cueLease
 	guestWriter  cue.GuestWriter
 	// lastVideoTime is zero before the first video frame. returnTime is the end of the latest stall.
 	lastFrameTime, lastVideoTime, returnTime time.Time
@@ -123,6 +122,12 @@ func (p *Publication) WithdrawRendition(track media.Track) {
 
 // Close ends the show's generation if this publication is still its source.
 func (p *Publication) Close() { p.onClose(p) }
+
+func (p *Publication) setCues(cues []cue.Cue) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.cues.SetCues(cues)
+}
 
 func (p *Publication) finishLoading() {
 	p.mutex.Lock()
@@ -195,7 +200,6 @@ func (p *Publication) appendToStream(now time.Time, frame *media.Frame) {
 	}
 	p.cues.SetPresentationDelay(p.source.Stream.GetSettings().GetPresentationDelay())
 	p.cues.SetClockLead(time.Duration(p.source.relay.registryLead.Load()))
-	p.enforceCueLease(now)
 	p.guestWriter.WriteGuests(now, frame)
 	p.cues.WriteCues(p.source.relay.GetRegionTime(), frame)
 	if isAppended := appendAtNextPosition(p.source.Stream, p.generation, frame); isAppended {

@@ -46,7 +46,6 @@ var finalStates = map[succession.CloseReason]State{
 // AddHost adds a connection whose first frame has arrived. The result's Close calls onClose, which must call RemoveHost.
 func (s *Source) AddHost(now time.Time, host Host, onClose func(*Publication)) *Publication {
 	added := &Publication{source: s, onClose: onClose, mediaTime: now, waitingCache: media.NewStream()}
-	added.renewCueLease(now)
 	added.report = succession.Report{
 		Show: s.route.Show, Connection: succession.ConnectionID(host.OfferTime.UnixMicro()),
 		Publisher: succession.Publisher{
@@ -108,7 +107,6 @@ func (s *Source) ApplyDecision(now time.Time, decision succession.Decision) {
 		return
 	}
 	for _, p := range s.publications {
-		p.renewCueLease(now)
 		id := p.report.Publisher.ID
 		if decision.Source != p.report.Connection && slices.Contains(decision.WaitingPublishers, id) && !slices.Contains(s.decision.WaitingPublishers, id) {
 			s.relay.Logger.Warn("a replaced host has reconnected, and waits until its successor stops", "show", decision.Show)
@@ -127,7 +125,6 @@ func (s *Source) updatePublications(now time.Time) {
 	s.refuseExcessGuests(now)
 	for _, p := range s.publications {
 		p.updateStatus(now)
-		p.updateCueLease(now)
 		p.report.IsSourceSilent, p.report.MinRevision = false, 0
 		if !p.state.IsWaiting() || p.report.Status != succession.StatusSending || s.mustClose(p) {
 			continue

@@ -16,12 +16,11 @@ type Reader struct {
 }
 
 // ReadCues returns the cues of frame that the player has not read yet. A cue in the audio waits for the one before it.
-func (r *Reader) ReadCues(frame *media.Frame) []Message { return r.readMessages(parseMessages(frame)) }
-
-func (r *Reader) readMessages(messages []Message) (due []Message) {
+func (r *Reader) ReadCues(frame *media.Frame) (due []Message) {
 	if r.knownIDs == nil {
 		r.knownIDs = map[string]bool{}
 	}
+	messages := parseMessages(frame)
 	for _, message := range messages {
 		if !r.knownIDs[message.ID] && (message.PreviousID == "" || r.knownIDs[message.PreviousID]) {
 			r.knownIDs[message.ID] = true
@@ -63,7 +62,7 @@ func RecoverCues(frames []*media.Frame, clockLead time.Duration) (cues []Cue) {
 			expiry := postTime + message.TTLSeconds*time.Second.Milliseconds()
 			cues = append(cues, Cue{ID: message.ID, Key: message.Key, Data: message.Data, PostTime: postTime, Expiry: expiry})
 		}
-		if messages != nil || frame.Keyframe { // Each such frame has all cues.
+		if len(messages) > 0 || frame.Keyframe { // Each such frame has all cues.
 			break
 		}
 	}

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"slices"
-	"strconv"
-	"time"
 
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/h264"
@@ -23,9 +21,7 @@ var (
 	marker = []byte("liverelay-cues-1")
 	// delayMarker is the UUID of a message that has the show's presentation delay, in decimal milliseconds.
 	delayMarker = []byte("liverelay-time-1")
-	// writeTimeMarker is the UUID of a message that has a frame's WriteTimeMillis, in decimal.
-	writeTimeMarker = []byte("liverelay-sent-1")
-	startCode       = []byte{0, 0, 1}
+	startCode   = []byte{0, 0, 1}
 )
 
 // Message is a cue in a frame.
@@ -87,9 +83,7 @@ func getSearchedData(frame *media.Frame) []byte {
 func HasMessages(frame *media.Frame) bool { return bytes.Contains(getSearchedData(frame), marker) }
 
 // disableMessages returns the frame's data, or a copy in which each marker has version 0, which no player reads.
-func disableMessages(frame *media.Frame) []byte {
-	return disableMarker(frame, marker, delayMarker, writeTimeMarker)
-}
+func disableMessages(frame *media.Frame) []byte { return disableMarker(frame, marker, delayMarker) }
 
 func disableMarker(frame *media.Frame, markers ...[]byte) []byte {
 	data := frame.Data
@@ -101,17 +95,6 @@ func disableMarker(frame *media.Frame, markers ...[]byte) []byte {
 	return data
 }
 
-func parseWriteTime(frame *media.Frame) (writeTime time.Time, isFound bool) {
-	_, text, isFound := bytes.Cut(getSearchedData(frame), writeTimeMarker)
-	if !isFound {
-		return time.Time{}, false
-	}
-	digits, _, _ := bytes.Cut(text, []byte{trailingBits})
-	millis, err := strconv.ParseInt(string(digits), 10, 64)
-	return time.UnixMilli(millis), err == nil
-}
-
-// parseMessages returns nil if frame has no list of cues. A list can be empty.
 func parseMessages(frame *media.Frame) []Message {
 	_, text, found := bytes.Cut(getSearchedData(frame), marker)
 	if !found {

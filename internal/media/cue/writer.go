@@ -13,9 +13,6 @@ import (
 // interval at 60 frames a second.
 const renditionSkew = 8 * time.Millisecond
 
-// writeTimeInterval separates the frames that state their write time, for which a JoinFilter waits.
-const writeTimeInterval = 100 * time.Millisecond
-
 // Writer adds cues to the frames of one host. Its zero value has no cues.
 type Writer struct {
 	cues []Cue
@@ -24,9 +21,7 @@ type Writer struct {
 	lastCaptureTimes [media.TrackCount]int64
 	// isDeferred marks the tracks whose next frame carries the cues: the previous one had no room, or a cue was removed.
 	isDeferred [media.TrackCount]bool
-	// nextWriteTimes is when each track states its write time next. It is zero unless the track's latest list has a keyed cue.
-	nextWriteTimes [media.TrackCount]time.Time
-	audio          audioRounds
+	audio      audioRounds
 	// presentationDelay is the show's setting, and writtenDelays what each track has last carried.
 	presentationDelay time.Duration
 	writtenDelays     [media.TrackCount]time.Duration
@@ -55,7 +50,7 @@ func (w *Writer) SetCues(cues []Cue) {
 		startTimes[cue.ID] = cmp.Or(w.startTimes[cue.ID], nextTime)
 	}
 	for id := range w.startTimes {
-		if _, isKept := startTimes[id]; !isKept { // RecoverCues and JoinFilter take the latest list.
+		if _, isKept := startTimes[id]; !isKept { // RecoverCues takes the latest frame that has cues.
 			w.isDeferred = [media.TrackCount]bool(slices.Repeat([]bool{true}, len(w.isDeferred)))
 			break
 		}
@@ -88,8 +83,9 @@ func (w *Writer) writeDelay(frame *media.Frame) {
 	if delay == w.writtenDelays[frame.Track] && (delay == 0 || !frame.Keyframe) {
 		return
 	}
-	if insertNumber(frame, delayMarker, delay.Milliseconds()) {
-		w.writtenDelays[frame.Track] = delay
+	data := insertSEI(frame.Data, strconv.AppendInt(slices.Clip(delayMarker), delay.Milliseconds(), 10))
+	if len(data) <= media.MaxFrameSize {
+		frame.Data, w.writtenDelays[frame.Track] = data, delay
 	}
 }
 
@@ -105,7 +101,7 @@ func (w *Writer) writeVideoCues(now time.Time, frame *media.Frame) {
 	w.lastCaptureTimes[frame.Track] = frame.CaptureTime
 	isDue := frame.Keyframe || w.isDeferred[frame.Track]
 	w.isDeferred[frame.Track] = false
-	messages := []Message{}
+	var messages []Message
 	cueTime := now.Add(w.clockLead)
 	for _, cue := range w.cues {
 		if startTime := w.startTimes[cue.ID]; startTime < frame.CaptureTime && !cue.IsExpired(cueTime) {
@@ -113,35 +109,13 @@ func (w *Writer) writeVideoCues(now time.Time, frame *media.Frame) {
 			isDue = isDue || previousTime <= startTime
 		}
 	}
-	nextWriteTime := &w.nextWriteTimes[frame.Track]
-	switch {
-	case isDue && len(messages) > 0:
-		messages[0].WriteTimeMillis = now.UnixMilli()
-	case nextWriteTime.IsZero():
-		return
-	case !isDue:
-		// The interval also ends at a step back of the clock.
-		if wait := nextWriteTime.Sub(now); wait <= 0 || wait > writeTimeInterval {
-			*nextWriteTime = now.Add(writeTimeInterval)
-			insertNumber(frame, writeTimeMarker, now.UnixMilli())
-		}
+	if !isDue || len(messages) == 0 {
 		return
 	}
-	data := insertMessages(frame.Data, messages)
-	if w.isDeferred[frame.Track] = len(data) > media.MaxFrameSize; !w.isDeferred[frame.Track] {
-		frame.Data, *nextWriteTime = data, time.Time{}
-		if slices.ContainsFunc(messages, func(message Message) bool { return message.Key != "" }) {
-			*nextWriteTime = now.Add(writeTimeInterval)
-		}
+	messages[0].WriteTimeMillis = now.UnixMilli()
+	if data := insertMessages(frame.Data, messages); len(data) <= media.MaxFrameSize {
+		frame.Data = data
+	} else {
+		w.isDeferred[frame.Track] = true
 	}
-}
-
-// insertNumber adds a message of uuid and value to frame, and reports whether that had room.
-func insertNumber(frame *media.Frame, uuid []byte, value int64) bool {
-	data := insertSEI(frame.Data, strconv.AppendInt(slices.Clip(uuid), value, 10))
-	if len(data) > media.MaxFrameSize {
-		return false
-	}
-	frame.Data = data
-	return true
 }

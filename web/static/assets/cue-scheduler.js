@@ -10,18 +10,15 @@ var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (
     if (typeof state === "function" ? receiver !== state || !f : !state.has(receiver)) throw new TypeError("Cannot read private member from an object whose class did not declare it");
     return kind === "m" ? f : kind === "a" ? f.call(receiver) : f ? f.value : state.get(receiver);
 };
-var _CueScheduler_instances, _CueScheduler_filter, _CueScheduler_isStopped, _CueScheduler_pendingCues, _CueScheduler_onAllFired, _CueScheduler_heldFrames, _CueScheduler_joinFilters, _CueScheduler_waitStartTime, _CueScheduler_addConnection, _CueScheduler_releaseFrames, _CueScheduler_scheduleCues, _CueScheduler_fireCuesThrough;
+var _CueScheduler_instances, _CueScheduler_filter, _CueScheduler_isStopped, _CueScheduler_pendingCues, _CueScheduler_onAllFired, _CueScheduler_heldFrames, _CueScheduler_waitStartTime, _CueScheduler_releaseFrames, _CueScheduler_scheduleCues, _CueScheduler_fireCuesThrough;
 import { callApp } from "./compatibility.js";
 import { CueFilter } from "./cues.js";
-import { JoinFilter } from "./join-filter.js";
 /** A cue whose frame is lost, or never presented, fires after this time, which exceeds the playout delay. */
 const PRESENTATION_TIMEOUT_MS = 3000;
 /** The first cues wait this long for the relay's time. */
 const CLOCK_TIMEOUT_MS = 2500;
 /** The usual time from a frame's capture to the origin. The SDK assumes the same for a cue in the audio. */
 const UPLINK_DELAY_MS = 50;
-/** Exceeds the connections that a player has at once. */
-const MAX_CONNECTION_COUNT = 8;
 export class CueScheduler {
     constructor(presentation, clock, onCue) {
         _CueScheduler_instances.add(this);
@@ -33,10 +30,8 @@ export class CueScheduler {
         /** Oldest first. */
         _CueScheduler_pendingCues.set(this, []);
         _CueScheduler_onAllFired.set(this, void 0);
-        /** The frames that wait for the relay's time, or for the decision of their connection's JoinFilter. */
+        /** The frames that wait for the relay's time. */
         _CueScheduler_heldFrames.set(this, []);
-        /** By `peerIndex`, oldest first. */
-        _CueScheduler_joinFilters.set(this, new Map());
         /** When the first of them arrived. Later frames do not wait again after the timeout. */
         _CueScheduler_waitStartTime.set(this, Infinity);
         __classPrivateFieldSet(this, _CueScheduler_filter, new CueFilter(clock), "f");
@@ -52,12 +47,7 @@ export class CueScheduler {
         });
     }
     handleFrame(frame) {
-        const arrivalTime = performance.now();
-        if (!__classPrivateFieldGet(this, _CueScheduler_joinFilters, "f").has(frame.peerIndex))
-            __classPrivateFieldGet(this, _CueScheduler_instances, "m", _CueScheduler_addConnection).call(this, frame.peerIndex, arrivalTime);
-        __classPrivateFieldGet(this, _CueScheduler_joinFilters, "f").get(frame.peerIndex).addFrame(frame);
-        if (frame.messages.length > 0)
-            __classPrivateFieldGet(this, _CueScheduler_heldFrames, "f").push({ frame, arrivalTime });
+        __classPrivateFieldGet(this, _CueScheduler_heldFrames, "f").push({ frame, arrivalTime: performance.now() });
         this.update();
     }
     /** Call it for each presented frame, and regularly. A busy page can get a frame's messages after its presentation. */
@@ -85,24 +75,13 @@ export class CueScheduler {
         __classPrivateFieldSet(this, _CueScheduler_isStopped, true, "f");
     }
 }
-_CueScheduler_filter = new WeakMap(), _CueScheduler_isStopped = new WeakMap(), _CueScheduler_pendingCues = new WeakMap(), _CueScheduler_onAllFired = new WeakMap(), _CueScheduler_heldFrames = new WeakMap(), _CueScheduler_joinFilters = new WeakMap(), _CueScheduler_waitStartTime = new WeakMap(), _CueScheduler_instances = new WeakSet(), _CueScheduler_addConnection = function _CueScheduler_addConnection(peerIndex, arrivalTime) {
-    __classPrivateFieldGet(this, _CueScheduler_joinFilters, "f").set(peerIndex, new JoinFilter(this.clock, __classPrivateFieldGet(this, _CueScheduler_filter, "f"), arrivalTime));
-    for (const index of [...__classPrivateFieldGet(this, _CueScheduler_joinFilters, "f").keys()].slice(0, -MAX_CONNECTION_COUNT))
-        __classPrivateFieldGet(this, _CueScheduler_joinFilters, "f").delete(index);
-    __classPrivateFieldSet(this, _CueScheduler_heldFrames, __classPrivateFieldGet(this, _CueScheduler_heldFrames, "f").filter(({ frame }) => __classPrivateFieldGet(this, _CueScheduler_joinFilters, "f").has(frame.peerIndex)), "f");
-}, _CueScheduler_releaseFrames = function _CueScheduler_releaseFrames() {
-    const waitingPeers = new Set();
-    __classPrivateFieldSet(this, _CueScheduler_heldFrames, __classPrivateFieldGet(this, _CueScheduler_heldFrames, "f").filter(({ frame, arrivalTime }) => {
-        const messages = waitingPeers.has(frame.peerIndex) ? undefined : __classPrivateFieldGet(this, _CueScheduler_joinFilters, "f").get(frame.peerIndex).selectMessages(frame);
-        if (messages)
-            __classPrivateFieldGet(this, _CueScheduler_instances, "m", _CueScheduler_scheduleCues).call(this, { ...frame, messages }, arrivalTime);
-        else
-            waitingPeers.add(frame.peerIndex);
-        return !messages;
-    }), "f");
-}, _CueScheduler_scheduleCues = function _CueScheduler_scheduleCues({ peerIndex, kind, rtpTimestamp, messages, writeTime = NaN }, arrivalTime) {
-    var _a;
-    var _b;
+_CueScheduler_filter = new WeakMap(), _CueScheduler_isStopped = new WeakMap(), _CueScheduler_pendingCues = new WeakMap(), _CueScheduler_onAllFired = new WeakMap(), _CueScheduler_heldFrames = new WeakMap(), _CueScheduler_waitStartTime = new WeakMap(), _CueScheduler_instances = new WeakSet(), _CueScheduler_releaseFrames = function _CueScheduler_releaseFrames() {
+    for (const { frame, arrivalTime } of __classPrivateFieldGet(this, _CueScheduler_heldFrames, "f").splice(0))
+        __classPrivateFieldGet(this, _CueScheduler_instances, "m", _CueScheduler_scheduleCues).call(this, frame, arrivalTime);
+}, _CueScheduler_scheduleCues = function _CueScheduler_scheduleCues({ peerIndex, kind, rtpTimestamp, messages }, arrivalTime) {
+    var _a, _b;
+    var _c, _d;
+    const writeTime = (_c = (_a = messages[0]) === null || _a === void 0 ? void 0 : _a.time_ms) !== null && _c !== void 0 ? _c : NaN;
     for (const message of messages) {
         const buildCue = __classPrivateFieldGet(this, _CueScheduler_filter, "f").admitMessage(message, writeTime, arrivalTime);
         if (buildCue) {
@@ -110,10 +89,10 @@ _CueScheduler_filter = new WeakMap(), _CueScheduler_isStopped = new WeakMap(), _
             __classPrivateFieldGet(this, _CueScheduler_pendingCues, "f").push(pending);
             const deadline = writeTime - UPLINK_DELAY_MS + this.presentation.targetDelayMs;
             const fireWithoutFrame = () => (kind === "audio" || !this.presentation.reportsFrames) && __classPrivateFieldGet(this, _CueScheduler_instances, "m", _CueScheduler_fireCuesThrough).call(this, pending);
-            setTimeout(fireWithoutFrame, deadline - ((_b = this.clock.getTime()) !== null && _b !== void 0 ? _b : Infinity));
+            setTimeout(fireWithoutFrame, deadline - ((_d = this.clock.getTime()) !== null && _d !== void 0 ? _d : Infinity));
             setTimeout(() => __classPrivateFieldGet(this, _CueScheduler_instances, "m", _CueScheduler_fireCuesThrough).call(this, pending), PRESENTATION_TIMEOUT_MS);
         }
-        const timestamps = (_a = __classPrivateFieldGet(this, _CueScheduler_pendingCues, "f").find(({ id }) => id === message.id)) === null || _a === void 0 ? void 0 : _a.timestamps;
+        const timestamps = (_b = __classPrivateFieldGet(this, _CueScheduler_pendingCues, "f").find(({ id }) => id === message.id)) === null || _b === void 0 ? void 0 : _b.timestamps;
         if (kind === "video" && timestamps && !timestamps.has(peerIndex))
             timestamps.set(peerIndex, rtpTimestamp);
     }

@@ -20,7 +20,6 @@ export declare class CueFilter {
     #private;
     private readonly clock;
     constructor(clock: RelayClock);
-    isKnown(id: string): boolean;
     /**
      * Returns a function that builds the cue when it fires, unless the cue is known, has expired in a cache, or follows an
      * unknown one. `writeTime` is when the origin had the frame, and `arrivalTime` the `performance.now()` when the page had it.

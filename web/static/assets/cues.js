@@ -12,9 +12,6 @@ export class CueFilter {
         this.clock = clock;
         _CueFilter_knownIds.set(this, new Set());
     }
-    isKnown(id) {
-        return __classPrivateFieldGet(this, _CueFilter_knownIds, "f").has(id);
-    }
     /**
      * Returns a function that builds the cue when it fires, unless the cue is known, has expired in a cache, or follows an
      * unknown one. `writeTime` is when the origin had the frame, and `arrivalTime` the `performance.now()` when the page had it.

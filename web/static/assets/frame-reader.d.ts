@@ -17,17 +17,13 @@ export interface GuestList {
     revision: number;
     guests: Guest[];
 }
-/** A receiver's first frame, a keyframe, or one that has any message or changes the presentation delay. */
+/** A frame that has cues or a guest list, or changes the presentation delay. */
 export interface FrameMessages {
     /** Identifies the connection that has delivered the frame. */
     peerIndex: number;
     kind: string;
     rtpTimestamp: number;
     messages: CueMessage[];
-    /** Whether this is a video frame whose `messages` are all cues of the show. */
-    hasAllCues: boolean;
-    /** When the origin had the frame, if it states that. */
-    writeTime?: number;
     /** The presentation delay, if it differs from that of the connection's previous video frame. It starts at 0. */
     delayMs?: number;
     guestList?: GuestList;

@@ -15,11 +15,10 @@ var _FrameReader_worker, _FrameReader_usesEncodedStreams, _FrameReader_peerIndex
 function readFrames({ readable, writable }, { peerIndex, kind, holdMs }, post) {
     const cueMarker = "liverelay-cues-1";
     const delayMarker = "liverelay-time-1";
-    const writeTimeMarker = "liverelay-sent-1";
     // No cue's data can match, because the marker would end in a string, and `revision` follow that string at once.
     const guestListPattern = /liverelay-gsts-1(\{"revision":\d+,"guests":\[(?:"(?:[^"\\]|\\.)*"|[^"\]])*\]\})/;
     const decoder = new TextDecoder();
-    // A keyframe without a delay means 0, and one without cues means none. Chromium also delivers a keyframe whose first packets are lost, without its SPS.
+    // A keyframe without a delay means 0. Chromium also delivers a keyframe whose first packets are lost, without its SPS.
     const listSeiPayloads = (data) => {
         const payloads = [];
         for (let index = 0; index + 3 < data.length; index++) {
@@ -30,7 +29,7 @@ function readFrames({ readable, writable }, { peerIndex, kind, holdMs }, post) {
             if (isSlice)
                 break;
             if (nalType === 7)
-                payloads.push(`${delayMarker}0`, `${cueMarker}[]`);
+                payloads.push(`${delayMarker}0`);
             const isUserData = nalType === 6 && data[index + 4] === 5;
             if (!isUserData)
                 continue;
@@ -55,11 +54,6 @@ function readFrames({ readable, writable }, { peerIndex, kind, holdMs }, post) {
             paddings.push(text.slice(index));
         return paddings;
     };
-    const findNumber = (payloads, marker) => {
-        var _a;
-        const text = (_a = payloads.filter((payload) => payload.startsWith(marker)).pop()) === null || _a === void 0 ? void 0 : _a.slice(marker.length);
-        return text ? Number(text) : undefined;
-    };
     const parseMessages = (payloads) => {
         for (const payload of payloads) {
             try {
@@ -71,7 +65,7 @@ function readFrames({ readable, writable }, { peerIndex, kind, holdMs }, post) {
                 // The marker is in the previous packet, or inside a cue's data.
             }
         }
-        return undefined;
+        return [];
     };
     const parseGuestList = (payloads) => {
         const json = payloads.map((payload) => { var _a; return (_a = payload.match(guestListPattern)) === null || _a === void 0 ? void 0 : _a[1]; }).find(Boolean);
@@ -87,17 +81,15 @@ function readFrames({ readable, writable }, { peerIndex, kind, holdMs }, post) {
     let previousDelayMs = 0;
     const transform = (frame, controller) => {
         var _a;
-        var _b, _c, _d;
+        var _b;
         const payloads = (kind === "video" ? listSeiPayloads : listPaddings)(new Uint8Array(frame.data));
-        const delayMs = (_b = findNumber(payloads, delayMarker)) !== null && _b !== void 0 ? _b : previousDelayMs;
-        const list = parseMessages(kind === "video" ? [...payloads].reverse() : payloads);
-        const writeTime = (_c = (_a = list === null || list === void 0 ? void 0 : list[0]) === null || _a === void 0 ? void 0 : _a.time_ms) !== null && _c !== void 0 ? _c : findNumber(payloads, writeTimeMarker);
+        const delayText = (_a = payloads.filter((payload) => payload.startsWith(delayMarker)).pop()) === null || _a === void 0 ? void 0 : _a.slice(delayMarker.length);
+        const delayMs = delayText ? Number(delayText) : previousDelayMs;
+        const messages = parseMessages(payloads);
         const guestList = parseGuestList(payloads);
-        const isFirstFrame = releaseTime === undefined;
-        if (isFirstFrame || list || writeTime || guestList || delayMs !== previousDelayMs) {
-            const rtpTimestamp = (_d = frame.getMetadata().rtpTimestamp) !== null && _d !== void 0 ? _d : frame.timestamp;
-            const cues = { messages: list !== null && list !== void 0 ? list : [], hasAllCues: kind === "video" && list !== undefined, writeTime };
-            post(JSON.stringify({ peerIndex, kind, rtpTimestamp, ...cues, guestList, delayMs: delayMs === previousDelayMs ? undefined : delayMs }));
+        if (messages.length > 0 || guestList || delayMs !== previousDelayMs) {
+            const rtpTimestamp = (_b = frame.getMetadata().rtpTimestamp) !== null && _b !== void 0 ? _b : frame.timestamp;
+            post(JSON.stringify({ peerIndex, kind, rtpTimestamp, messages, guestList, delayMs: delayMs === previousDelayMs ? undefined : delayMs }));
         }
         previousDelayMs = delayMs;
         releaseTime !== null && releaseTime !== void 0 ? releaseTime : (releaseTime = performance.now() + holdMs);

@@ -177,8 +177,9 @@ export class Player extends Viewer {
         var _a;
         if (frame.guestList)
             __classPrivateFieldGet(this, _Player_instances, "m", _Player_handleGuestList).call(this, frame.guestList);
-        if (frame.messages.length > 0 || frame.delayMs !== undefined)
-            this.view.presentation.handleFrame(frame);
+        if (frame.messages.length === 0 && frame.delayMs === undefined)
+            return;
+        this.view.presentation.handleFrame(frame);
         (_a = __classPrivateFieldGet(this, _Player_cues, "f")) === null || _a === void 0 ? void 0 : _a.handleFrame(frame);
     }
     /** Also waits until the change skips no cue's frame. */
