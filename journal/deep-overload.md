@@ -141,3 +141,44 @@ The hint cut the attempts from 1,300 to 350. Under pauses, the first one still f
 - **Polling a restarted viewer later** left more time for reads, but damaged 20 to 48 s of sound a minute.
 - **The relay delay stays at most 350 ms.** With 1,150, the SDK repeated a restart only every 1.4 s.
 - Losses on the link can still cost an answer: an earlier series had one unanswered restart in 100 runs.
+
+## A brownout with bundles
+`brownout.toml` takes 40% of the CPU time that a relay has used. Bundles lowered that use by a quarter, and left large batches little to save. So the same file became harder, and failed one of three runs at `cores32`.
+Traces of the controller showed four causes.
+
+| Cause | Change |
+|---|---|
+| A suspension ended the saturation within 700 ms, so no whole second measured the quota. About 3 s later the idle relay restored everyone, and suspended a quarter of them again. | Three saturated samples measure the quota from the process's CPU time. While it still throttles, idle time restores only the load that would use 80% of it. That replaced two thresholds for the measurement, and the rule after a failed restoration. |
+| A poll that was 250 ms late sent only 4 packets. That lowered the throughput by a third just when video was late. | The limit applies from 450 ms. |
+| A suspension takes effect 200 to 300 ms after the decision. Meanwhile the lateness reached 680 ms, and 77% of the viewers lost their video for an excess of 36%. | If half of the load fits, all video is suspended only at 1 s. |
+| The capacity fell by a tenth after 1 s of suspension although the lateness was falling, and the measured load assumed the overhead from before bundles. | The decrease needs a lateness of 420 ms. The overhead is 1.08. We did not measure these two by themselves. |
+
+Impaired seconds in `TestFleetPlaysThroughBrownout`, as means of 16 seeds. The standard error is about 1 point. All rows have the first and the last change.
+
+| Variant | Impaired, % |
+|---|---|
+| Neither of the other two | 12.4 |
+| Short polls from 450 ms | 9.9 |
+| The gentler suspension | 10.5 |
+| Not kept: lower renditions from the second saturated sample, if a quarter of the load is missing | 14.3 |
+| Not kept: no suspension for a lasting lateness below 420 ms | 13.6 |
+| The same, with both kept changes | 9.2 |
+
+On the test's own seed, 8 runs before had a median of 13.9%, and 30 runs afterwards 12.2% (7.3 to 24.9). Its relays sit just at the capacity for the lowest renditions.
+
+`brownout.toml` at `cores32`, cut to 36 s, with seeds 3101 to 3103 and at most 0.5% steal time:
+
+| Build | Quota, cores | Impaired, % | With simulcast, % (limit 15) | Damaged sound, ms/min | Video, kbit/s |
+|---|---|---|---|---|---|
+| 909628e | 0.63 to 0.71 | 7.3, 8.2, 10.4 | 5.7, 7.4, 9.8 | 137, 170, 92 | 1,117, 1,094, 1,060 |
+| With bundles, before these changes | 0.45 to 0.54 | 15.7, 10.7, 21.0 | 11.1, 10.4, **20.2** | 174, 128, 135 | 948, 1,087, 988 |
+| **With them** | 0.44 to 0.50 | 9.3, 8.4, 12.2 | 6.6, 7.1, 7.4 | 93, 114, 152 | 969, 1,015, 947 |
+| Not kept: also no suspension for a lasting lateness below 360 ms | 0.45 to 0.48 | 9.8, 10.3, 12.1 | 7.2, 7.1, 10.2 | 87, 129, 76 | 1,005, 981, 996 |
+
+With the quota's measurement alone, two runs had 9.9 and 17.4%, at 4 and 33% steal time. Their onset had 65 to 80% of the impaired seconds: a suspended viewer waits for its show's next keyframe.
+Not built: changing to a lower rendition inside a GOP, by sending that GOP for decoding only.
+
+### A player that stayed silent
+In one of five runs of `TestFleetKeepsTheSoundWith30PercentOfItsCPU`, a viewer heard nothing for 11 to 19 s although its audio arrived. After an underrun its clock went back to the end of the suspended video, so it never
+played the two packets that it held. And a stopped player skipped no hole behind queued frames. It now skips such a hole in the audio after 1.5 s, and neither rewinds to suspended video nor waits for it.
+That lowered the test's median from 2.7 to 1.5 s of damaged sound a minute, in 24 runs each.

@@ -41,19 +41,45 @@ changed with each join, and moved the trees with it. Two pauses never count, or 
 - Below 16 viewers a relay measures no capacity, so it moved nobody. Yet it used its whole quota of 15 to 22 ms a second, and paused for about 400 ms at a time.
 - Its hints of 1.5 s kept the viewers from leaving by themselves, and the few frames from detecting a stall.
 
-A relay that is slow for its region, has fewer than 16 viewers and pauses for 200 ms now suggests a move to all of them. The moves need open targets.
+In the second version, a relay that was slow for its region, had fewer than 16 viewers and paused for 200 ms suggested a move to all of them. The moves need open targets.
 **Our first version moved any number of viewers, and also after a wait.** At the onset of a quota on all relays, one can look slow beside the others' older reports. The median damage in
 `TestFleetKeepsTheSoundWith30PercentOfItsCPU` then rose from 3.8 to 4.6 s a minute, and 3 of 30 runs failed.
 We did not try a lower limit than 16 viewers: it would also degrade the viewers of relays that no move or degradation can help.
 
-| Impaired seconds, % | 909628e | Before | First version | Final version |
+| Impaired seconds, % | 909628e | Before | First version | Second version |
 |---|---|---|---|---|
 | Shrunk sixfold, on 4 cores | 10.2 | 0.85 to 3.8 in 8 runs, median 2.2 | 0.90, 0.70; and 5.6 beside a compiler, with a late generator | 0.61 |
 | Shrunk 4.5-fold, with a late generator | | 17 | 9.6 | |
 | `cores32` on 16 cores, beside another scenario | | 1.75, 1.4 | 10.7, 2.3, 4.7, all with a late generator | |
-| `cores32` | | 0.82, with 0.32% stranded | 0.57, with none stranded | Not run |
+| `cores32` | | 0.82, with 0.32% stranded | 0.57, with none stranded | **1.57, with 0.155% stranded** |
 
 The first version also passed `gray-failures.toml` at `cores32`.
+
+### All viewers of a stalling relay
+A trace of the second version, with 5 relays on 4 cores, showed that the onset costs more than the last viewers. The fault began at 10.0 s, the relay was slow at 11.0 and overloaded at 11.6. It then moved a fifth of its viewers
+at a time, and suspended the video of the others until 13.0. At last it kept 19 viewers, which its measured capacity allowed and the rule for fewer than 16 did not reach.
+
+Now a slow relay moves all viewers after two pauses of 150 ms. It compares its own meter with the region, because waiting for its published lag cost another pause. In the same run, the impaired seconds of its viewers fell from 166 to 41.
+
+The risk is a quota on all relays, where the first relay to notice looks slow. Its viewers' probes then took 40% of the other relay's CPU time. Damaged sound in `TestFleetKeepsTheSoundWith30PercentOfItsCPU`, whose limit is 6 s a minute:
+
+| Variant | Runs | Median, s/min | Highest |
+|---|---|---|---|
+| Second version | 12 | 2.0 | 4.4 |
+| All viewers at once, after one long pause or with viewers in excess | 24 | 3.2 | 5.8 |
+| All at once, after two long pauses. We guessed that a quota causes only one, but each round of hints does. | 48 | 2.5 | **7.4** |
+| Also only a fifth at once for each open relay | 20 | 2.3 | 3.4 |
+| For comparison, no optional moves at all | 20 | 1.6 | 2.7 |
+| **A fifth for each open relay, and the [changes for a brownout](deep-overload.md#a-brownout-with-bundles)** | 48 | 1.6 | 3.8 |
+
+All but the first row also end a pause's excuse as soon as the backlog grows. Not built: asking the targets for their lag first, which costs a pause. Fresh reports also differed fourfold between two relays.
+
+| `slow-relays.toml` at `cores32`, seed | Steal, % | Impaired seconds, % (limit 1.5, goal 0.75) | Stranded, % | First frame p99 in the fault, ms |
+|---|---|---|---|---|
+| 3111, with a trace | 71 | 0.64 | 0 | 550 |
+| 3201 | 6.5 | 0.44 | 0 | 465 |
+| 3202 | 12 | 0.47 | 0 | 472 |
+| 3203 | 9.0 | 0.35 | 0 | 464 |
 
 ## Hedges
 | Decision | Reason |

@@ -100,6 +100,7 @@ func (p *relayProcess) startRelay(ctx context.Context, members *membership.List)
 		CanCheckAccess:  func() bool { return true }, GetWallTime: time.Now,
 	}, 1))
 	p.group.BatchSize = p.shardSocket.batchSize
+	p.group.ReadCPUTime = func() time.Duration { return r.cpu.usedTime }
 	p.shard = p.group.AddShard(r.Now(), &p.shardSocket, func(added *shard.Shard) shard.Handler {
 		return &scaledHandler{Handler: p.newHandler(added), cpu: &r.cpu}
 	})

@@ -124,15 +124,20 @@ func (t *LoadTable) ApplyCounts(snapshot *Snapshot) *Snapshot {
 	return &Snapshot{Members: members, TopologyVersion: snapshot.TopologyVersion}
 }
 
-// markSlowRelays sets IsSlow of all members.
-func markSlowRelays(members []Member) {
+// ComputeSlowLag returns the Lag from which a relay among members is slow.
+func ComputeSlowLag(members []Member) time.Duration {
 	lags := make([]time.Duration, 0, len(members))
 	for index := range members {
 		if members[index].IsServingRelay() {
 			lags = append(lags, members[index].Lag)
 		}
 	}
-	slowLag := availability.ComputeSlowLag(lags)
+	return availability.ComputeSlowLag(lags)
+}
+
+// markSlowRelays sets IsSlow of all members.
+func markSlowRelays(members []Member) {
+	slowLag := ComputeSlowLag(members)
 	for index := range members {
 		members[index].IsSlow = members[index].Lag >= slowLag
 	}

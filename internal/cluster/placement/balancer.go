@@ -83,10 +83,9 @@ func (b *Balancer) PlaceViewer(show string, seed uint64) (target control.Relay, 
 	return control.Relay{}, false
 }
 
-// IsSelfSlow reports whether the local relay's lag is far above that of its region.
-func (b *Balancer) IsSelfSlow() bool {
-	self := b.placer.loadView().findRelay(b.self)
-	return self != nil && self.IsSlow
+// IsSlowLag reports whether lag is far above that of the region. It applies to a measurement that is not gossiped yet.
+func (b *Balancer) IsSlowLag(lag time.Duration) bool {
+	return lag >= membership.ComputeSlowLag(b.placer.loadView().snapshot.Members)
 }
 
 // CanDeferPlacement reports whether the relay may admit a viewer now, and call PlaceViewer after DeferralTime. That
@@ -118,6 +117,17 @@ func (b *Balancer) PickAlternates(show string, seed uint64, count int) []control
 func (b *Balancer) PickOpenRelays(show string, seed uint64, count int) []control.Relay {
 	request := b.makeDecision(show, seed)
 	return describeRelays(request.pickRelays(count, availability.Open))
+}
+
+// CountOpenRelays returns how many other relays have spare capacity and are not slow.
+func (b *Balancer) CountOpenRelays() (count int) {
+	request := b.makeDecision("", 0)
+	for _, relay := range request.view.relays {
+		if relay.ID != b.self && request.findState(relay) == availability.Open {
+			count++
+		}
+	}
+	return count
 }
 
 // CountFreeSlots returns how many more viewers of show the other relays take before they are beyond worstState.

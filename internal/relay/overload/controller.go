@@ -46,8 +46,9 @@ type Controller struct {
 	samples       []Sample // By shard index.
 	sendDropShare float64
 	isNetworkLate bool
-	// busySeconds and pauseSeconds are sums over all shards in the hostSampleSeconds since the latest HostSample.
-	busySeconds, pauseSeconds, hostSampleSeconds float64
+	// busySeconds and pauseSeconds are sums over all shards in the hostSampleDuration since the latest HostSample.
+	busySeconds, pauseSeconds float64
+	hostSampleDuration        time.Duration
 
 	updateTime      time.Time
 	batchingEndTime time.Time
@@ -71,15 +72,13 @@ func (c *Controller) RecordHostSample(sample HostSample) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.sendDropShare, c.isNetworkLate = sample.SendDropShare, sample.IsNetworkLate
-	isThrottled := c.busySeconds > throttledBusyRatio*sample.UsedCores*c.hostSampleSeconds
+	isThrottled := c.busySeconds > throttledBusyRatio*sample.UsedCores*c.hostSampleDuration.Seconds()
 	if isThrottled {
 		c.cpu.throttleTime = c.updateTime
 	}
-	busyShare := c.busySeconds / (float64(len(c.samples)) * c.hostSampleSeconds)
-	wasLate := c.updateTime.Sub(c.cpu.lateTime).Seconds() < c.hostSampleSeconds
-	c.cpu.quota.recordUsage(c.updateTime, sample.UsedCores, busyShare, isThrottled, wasLate)
-	c.cpu.isSlow = c.busySeconds-c.pauseSeconds > slowBusyRatio*sample.UsedCores*c.hostSampleSeconds
-	c.busySeconds, c.pauseSeconds, c.hostSampleSeconds = 0, 0, 0
+	c.cpu.quota.recordUsage(c.updateTime, sample.UsedCores, c.hostSampleDuration, c.cpu.meanLoad, isThrottled)
+	c.cpu.isSlow = c.busySeconds-c.pauseSeconds > slowBusyRatio*sample.UsedCores*c.hostSampleDuration.Seconds()
+	c.busySeconds, c.pauseSeconds, c.hostSampleDuration = 0, 0, 0
 }
 
 // RecordSample replaces a shard's previous Sample, and may replace the Plan.
@@ -98,11 +97,12 @@ func (c *Controller) RecordSample(now time.Time, shardIndex int, sample *Sample)
 	if now.Sub(c.updateTime) < minUpdateInterval {
 		return
 	}
-	total := Sample{Duration: now.Sub(cmp.Or(c.updateTime, now))}
+	total := Sample{Duration: now.Sub(cmp.Or(c.updateTime, now)), CPUTime: sample.CPUTime}
 	c.mergeSamples(&total)
 	c.updateTime = now
-	c.hostSampleSeconds += total.Duration.Seconds()
-	c.cpu.update(now, &total, c.renditionHold.isActive(now))
+	c.hostSampleDuration += total.Duration
+	c.cpu.quota.recordSample(now, &total, len(c.samples))
+	c.cpu.update(now, &total)
 	c.uplink.update(now, &total, c.cpu.meanLoad, c.sendDropShare)
 	c.plan.Store(c.makePlan(now, &total))
 }

@@ -31,6 +31,9 @@ type fluidRelay struct {
 	// backlog is in load-seconds.
 	backlog     float64
 	sampleCount int
+	// cpuTime grows by usedCores.
+	usedCores float64
+	cpuTime   time.Duration
 }
 
 // newFluidRelay returns a relay that is a third busy. simulcastShare of its viewers have a choice of renditions.
@@ -97,7 +100,10 @@ func (r *fluidRelay) runSample(pause time.Duration) {
 	due := r.backlog + load*duration.Seconds()
 	sent := min(due, available)
 	r.backlog = min(due-sent, load) // A sender skips video that is a second late.
-	sample := Sample{Duration: duration, BusyShare: sent / available, IsSaturated: sent > 0.9*available, Pause: pause}
+	r.cpuTime += time.Duration(r.usedCores * float64(duration))
+	sample := Sample{
+		Duration: duration, BusyShare: sent / available, IsSaturated: sent > 0.9*available, Pause: pause, CPUTime: r.cpuTime,
+	}
 	videoByteCount := max(sent-fixedLoad*sampleInterval.Seconds(), 0) * wireOverhead / 8
 	for index := range r.viewers {
 		viewer := &r.viewers[index]

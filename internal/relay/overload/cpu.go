@@ -12,9 +12,11 @@ const (
 	lateThreshold     = 260 * time.Millisecond
 	criticalThreshold = 420 * time.Millisecond
 	// From fittingLateness to maxLateness, the video that may continue falls from all that fits to none. If
-	// mildOverloadShare of the load fits, the lateness grows slowly, and the suspension before that is gradual too.
+	// mildOverloadShare of the load fits, the lateness grows slowly: maxMildLateness applies instead, and the suspension
+	// before fittingLateness is gradual too.
 	fittingLateness   = 540 * time.Millisecond
 	maxLateness       = 720 * time.Millisecond
+	maxMildLateness   = time.Second
 	mildOverloadShare = 0.5
 	// Without a quota, a keyframe saturates a relay for fewer than sustainedSampleCount samples.
 	sustainedSampleCount = 4
@@ -52,7 +54,7 @@ const (
 	// backlogClearingTime is the shortest time in which lower renditions need to clear a backlog that is not critical.
 	backlogClearingTime = 1200 * time.Millisecond
 	// If video is still late renditionDelay after a decrease, the capacity falls to persistentDecrease of the load.
-	// A suspension waits for no keyframe, so suspensionDelay applies beside one.
+	// A suspension waits for no keyframe, so suspensionDelay applies to critical lateness beside one.
 	renditionDelay     = 3 * time.Second
 	suspensionDelay    = time.Second
 	persistentDecrease = 0.9
@@ -94,6 +96,11 @@ func growCapacity(capacity, ratePerSecond float64, elapsed time.Duration) float6
 		return 0
 	}
 	return capacity
+}
+
+// computeSmoothingWeight returns the weight of a sample of duration in a mean over smoothingDuration.
+func computeSmoothingWeight(duration time.Duration) float64 {
+	return 1 - math.Exp(-float64(duration)/float64(smoothingDuration))
 }
 
 // severity says which steps the latest sample justifies.
@@ -141,10 +148,9 @@ type cpuEstimator struct {
 	quota  quotaEstimator
 }
 
-// update takes hasFailedRestoration, which is true if higher renditions have lately made video late again.
-func (e *cpuEstimator) update(now time.Time, total *Sample, hasFailedRestoration bool) {
+func (e *cpuEstimator) update(now time.Time, total *Sample) {
 	e.severity = severityNone
-	weight := 1 - math.Exp(-float64(total.Duration)/float64(smoothingDuration))
+	weight := computeSmoothingWeight(total.Duration)
 	e.meanLoad += weight * (total.carriedLoad() - e.meanLoad)
 	if total.Pause > maxThrottleWait {
 		e.throttleWaitTime = time.Time{} // The shorter waits were probably the ends of such pauses.
@@ -153,9 +159,6 @@ func (e *cpuEstimator) update(now time.Time, total *Sample, hasFailedRestoration
 	}
 	if e.isAfterSinglePause(now, total) {
 		e.saturatedCount, e.lateness = 0, 0
-		if total.IsSaturated && total.lateness() > e.pauseLateness+minPause {
-			e.saturatedCount = minSampleCount - 1 // The backlog grows, so the pause was the onset of an overload.
-		}
 		return
 	}
 	e.meanBusyShare += weight * (total.BusyShare - e.meanBusyShare)
@@ -164,16 +167,19 @@ func (e *cpuEstimator) update(now time.Time, total *Sample, hasFailedRestoration
 	case e.lateness > 0:
 		e.lowerCapacity(now, total)
 	case now.Sub(e.lateTime) >= episodeGap:
-		e.raiseCapacity(now, total, hasFailedRestoration && e.isNearQuota(now))
+		e.raiseCapacity(now, total)
 	}
 }
 
-// raiseCapacity probes, and replaces an estimate that later measurements contradict. With isGradual, idle time only ends
-// the suspensions, and higher renditions follow the probe.
-func (e *cpuEstimator) raiseCapacity(now time.Time, total *Sample, isGradual bool) {
-	probeRate, restoredLoad := e.chooseProbeRate(now, total), total.demand
-	if isGradual {
-		probeRate, restoredLoad = min(probeRate, throttledProbeRate), total.unsuspendedLoad
+// raiseCapacity probes, and replaces an estimate that later measurements contradict. While a measured quota still
+// throttles, idle time restores only the load that fits it, and a probe beyond that load is gradual.
+func (e *cpuEstimator) raiseCapacity(now time.Time, total *Sample) {
+	probeRate, restoredLoad := e.chooseProbeRate(now, total), float64(total.demand)
+	if e.quota.cores > 0 && now.Sub(e.throttleTime) < throttleMemory {
+		fittingLoad := e.quota.computeFittingLoad()
+		if restoredLoad = min(restoredLoad, fittingLoad); e.capacity >= fittingLoad {
+			probeRate = min(probeRate, throttledProbeRate)
+		}
 	}
 	e.capacity = growCapacity(e.capacity, probeRate, max(total.Duration-total.Pause, 0))
 	if e.capacity == 0 {
@@ -182,8 +188,8 @@ func (e *cpuEstimator) raiseCapacity(now time.Time, total *Sample, isGradual boo
 	if now.Sub(e.lateTime) >= renditionDelay {
 		e.capacity = max(e.capacity, usableShare*e.meanLoad) // meanLoad has caused no late video.
 	}
-	if e.hasSpareCPU(now) && (isGradual || !e.quota.isExhausted(now)) {
-		e.capacity = max(e.capacity, float64(restoredLoad))
+	if e.hasSpareCPU(now) {
+		e.capacity = max(e.capacity, restoredLoad)
 	}
 }
 
@@ -207,6 +213,9 @@ func (e *cpuEstimator) isAfterSinglePause(now time.Time, total *Sample) bool {
 			e.pauseExcuseTime = now.Add(min(2*pause, pauseMemory))
 		}
 		e.pauseTime = now
+	} else if now.Before(e.pauseExcuseTime) && total.IsSaturated && total.lateness() > e.pauseLateness+minPause {
+		// The backlog grows, so the pause was the onset of an overload.
+		e.pauseExcuseTime, e.saturatedCount = now, minSampleCount-1
 	}
 	return now.Before(e.pauseExcuseTime)
 }
@@ -247,13 +256,6 @@ func (e *cpuEstimator) isNearLimit(now time.Time) bool {
 		(now.Sub(e.throttleTime) < throttleMemory || e.meanBusyShare > batchingBusyShare)
 }
 
-// isNearQuota reports whether a relay uses most of a quota that has lately throttled it. Its shards may still be idle
-// for nine tenths of the time, because the quota is that small a share of a core.
-func (e *cpuEstimator) isNearQuota(now time.Time) bool {
-	return now.Sub(e.quota.heavyUsageTime) < heavyUsageMemory &&
-		min(now.Sub(e.throttleWaitTime), now.Sub(e.sustainedTime)) < heavyUsageMemory
-}
-
 func (e *cpuEstimator) lowerCapacity(now time.Time, total *Sample) {
 	if now.Sub(e.lateTime)-total.Duration > episodeGap {
 		e.episodeStartTime, e.decreaseTime, e.maxEpisodeCapacity = now, now, cmp.Or(e.capacity, maxCapacity)
@@ -263,7 +265,7 @@ func (e *cpuEstimator) lowerCapacity(now time.Time, total *Sample) {
 		return
 	}
 	delay := renditionDelay
-	if total.suspendedCount > 0 {
+	if total.suspendedCount > 0 && e.lateness >= criticalThreshold {
 		delay = suspensionDelay
 	}
 	if now.Sub(e.decreaseTime) >= delay && e.capacity > 0 {
@@ -297,12 +299,15 @@ func (e *cpuEstimator) isLosingViewers(total *Sample) bool {
 // the sound runs out too, and the restarts of the viewers take the time that the estimate has counted on.
 func (e *cpuEstimator) computeMaxUnsuspendedLoad(total *Sample) float64 {
 	load := e.capacity * suspensionShare / usableShare
+	isMild := load > mildOverloadShare*float64(total.unsuspendedLoad)
 	switch {
 	case e.lateness > fittingLateness:
-		videoLoad := max(load-baseLoad*float64(total.viewerCount), 0)
-		return load - videoLoad*min(float64(e.lateness-fittingLateness)/float64(maxLateness-fittingLateness), 1)
-	case e.lateness >= criticalThreshold && e.lateTime.Sub(e.episodeStartTime) < renditionDelay &&
-		load > mildOverloadShare*float64(total.unsuspendedLoad):
+		videoLoad, finalLateness := max(load-baseLoad*float64(total.viewerCount), 0), maxLateness
+		if isMild {
+			finalLateness = maxMildLateness
+		}
+		return load - videoLoad*min(float64(e.lateness-fittingLateness)/float64(finalLateness-fittingLateness), 1)
+	case isMild && e.lateness >= criticalThreshold && e.lateTime.Sub(e.episodeStartTime) < renditionDelay:
 		excess := max(float64(total.unsuspendedLoad)-load, 0)
 		return load + excess*float64(fittingLateness-e.lateness)/float64(fittingLateness-criticalThreshold)
 	default:
@@ -325,7 +330,7 @@ func (e *cpuEstimator) chooseProbeRate(now time.Time, total *Sample) float64 {
 		return fastProbeRate
 	case now.Sub(e.sustainedTime) >= throttleMemory && !e.quota.isExhausted(now):
 		return unsaturatedProbeRate
-	case now.Sub(e.nearlyLateTime) < throttleMemory:
+	case now.Sub(e.nearlyLateTime) < throttleMemory, e.quota.isExhausted(now) && now.Sub(e.sustainedTime) < throttleMemory:
 		return slowProbeRate
 	default:
 		return throttledProbeRate

@@ -6,17 +6,21 @@ import (
 )
 
 func TestSuspensionDeepensWithTheLateness(t *testing.T) {
-	var levels []level
-	for _, lateness := range []time.Duration{criticalThreshold + latenessResolution, 600 * time.Millisecond, maxLateness} {
-		r := newFluidRelay(1, 200, 0)
-		r.setCapacityShare(0.9)
-		r.runFor(2 * sampleInterval)
-		r.backlog = lateness.Seconds() * 200 * topLoad
-		r.runSample(0)
-		levels = append(levels, r.Plan().suspensionLevel)
-	}
-	if levels[0] == 0 || levels[0] > rankCount/2 || levels[1] <= levels[0] || levels[2] < rankCount-1 {
-		t.Errorf("suspension levels = %v, expected them to rise from a part of the %d ranks to all", levels, rankCount)
+	for capacityShare, finalLateness := range map[float64]time.Duration{0.9: maxMildLateness, 0.4: maxLateness} {
+		var levels []level
+		for _, lateness := range []time.Duration{criticalThreshold + latenessResolution, 600 * time.Millisecond, finalLateness} {
+			r := newFluidRelay(1, 200, 0)
+			r.setCapacityShare(capacityShare)
+			r.runFor(2 * sampleInterval)
+			r.backlog = lateness.Seconds() * 200 * topLoad
+			r.runSample(0)
+			levels = append(levels, r.Plan().suspensionLevel)
+		}
+		isPartial := levels[0] > 0 && float64(levels[0]) < rankCount*(1.3-capacityShare)
+		if !isPartial || levels[1] <= levels[0] || levels[2] < rankCount-1 {
+			t.Errorf("capacityShare = %v: suspension levels = %v, expected them to rise from a part of the %d ranks to all",
+				capacityShare, levels, rankCount)
+		}
 	}
 }
 

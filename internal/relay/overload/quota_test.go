@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"math"
 	"testing"
 	"time"
 )
@@ -10,6 +11,7 @@ const testQuotaCores = 0.1
 // runUnderQuota runs for one second. A backlog grows only at a load above capacityShare of the full one. Below that,
 // the shard is idle for over half of the time, although the process still uses usedCores.
 func (r *fluidRelay) runUnderQuota(capacityShare, usedCores float64) (maxStep Step) {
+	r.usedCores = usedCores
 	for range time.Second / sampleInterval {
 		load := 0
 		for _, viewer := range r.viewers {
@@ -57,20 +59,34 @@ func TestRaisedQuotaRestoresAllViewers(t *testing.T) {
 	}
 }
 
-func TestIdleTimeNearAQuotaOnlyEndsSuspensionsAfterAFailedRestoration(t *testing.T) {
+func TestHalfASecondOfSaturationMeasuresAQuota(t *testing.T) {
+	for usedCores, expectedCores := range map[float64]float64{testQuotaCores: testQuotaCores, 0.95: 0} {
+		r := newFluidRelay(1, 200, 1)
+		r.setCapacityShare(0.6)
+		r.usedCores = usedCores
+		r.runFor(500 * time.Millisecond)
+		r.RecordHostSample(HostSample{UsedCores: 2 * usedCores}) // It includes the time before the quota.
+		if cores := r.cpu.quota.cores; math.Abs(cores-expectedCores) > 0.001 {
+			t.Errorf("usedCores = %v: quota = %.3f, expected %v", usedCores, cores, expectedCores)
+		}
+	}
+}
+
+func TestIdleTimeUnderAQuotaRestoresOnlyTheLoadThatFits(t *testing.T) {
+	const load, demand = 30e6, 70e6
 	for _, test := range []struct {
-		hasFailedRestoration bool
-		usedCores            float64
-		expectsRestoration   bool
-	}{{false, 0.8 * testQuotaCores, true}, {true, 0.8 * testQuotaCores, false}, {true, 0.6 * testQuotaCores, true}} {
+		isThrottled                 bool
+		usedShare, expectedCapacity float64
+	}{{true, fittingQuotaUsage, load}, {true, fittingQuotaUsage / 2, 2 * load}, {false, fittingQuotaUsage, demand}} {
 		now := time.Unix(1_800_000_000, 0)
-		estimator := cpuEstimator{capacity: 30e6, sustainedTime: now, quota: quotaEstimator{cores: testQuotaCores}}
-		now = now.Add(spareDuration)
-		estimator.quota.recordUsage(now, test.usedCores, 0.1, false, false)
-		total := Sample{Duration: sampleInterval, census: census{viewerCount: 36, demand: 70e6, unsuspendedLoad: 45e6}}
-		estimator.update(now, &total, test.hasFailedRestoration)
-		if capacity := estimator.capacity; capacity < 45e6 || (capacity >= 70e6) != test.expectsRestoration {
-			t.Errorf("%+v: capacity = %.0f, with %d unsuspended and a demand of %d", test, capacity, total.unsuspendedLoad, total.demand)
+		estimator := cpuEstimator{capacity: load, sustainedTime: now, quota: quotaEstimator{cores: testQuotaCores}}
+		if now = now.Add(spareDuration); test.isThrottled {
+			estimator.throttleTime = now
+		}
+		estimator.quota.recordUsage(now, test.usedShare*testQuotaCores, time.Minute, load, test.isThrottled)
+		estimator.update(now, &Sample{Duration: sampleInterval, census: census{viewerCount: 36, demand: demand}})
+		if math.Abs(estimator.capacity/test.expectedCapacity-1) > 0.03 {
+			t.Errorf("%+v: capacity = %.0f", test, estimator.capacity)
 		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 const (
 	baseLoad = 700_000
 	// wireOverhead is the ratio of sent bytes to frame bytes: headers, padding, parity and repairs.
-	wireOverhead = 1.12
+	wireOverhead = 1.08
 
 	latenessResolution  = 20 * time.Millisecond
 	latenessBucketCount = 150
@@ -82,6 +82,8 @@ type Sample struct {
 	IsSaturated bool
 	// Pause is the longest time for which it did not run although it had work.
 	Pause time.Duration
+	// CPUTime is the process's total, or always 0 if that is unknown.
+	CPUTime time.Duration
 
 	census
 }

@@ -57,8 +57,6 @@ type loadState struct {
 	hintedTimeoutEndTime time.Time
 	// longWaitTime is when a pause or the wait of the playing viewers last counted as longWait.
 	longWaitTime time.Time
-	// longPauseTime is the latest maintenance that followed a pause of starvedWait or more.
-	longPauseTime time.Time
 }
 
 // rank uses a byte that is random and that RotateID keeps.
@@ -73,15 +71,13 @@ func (s *Shard) controlLoad(now time.Time) {
 	state.idleDuration = max(min(now.Sub(state.intervalEndTime), MaintenanceInterval)-busyDuration, 0)
 	state.intervalEndTime, state.pause = now, pause
 	s.group.Lag.RecordPause(now, pause)
-	if pause >= starvedWait {
-		state.longPauseTime = now
-	}
+	s.mover.recordPause(now, pause)
 
 	duration := now.Sub(state.sampleTime)
 	if isSaturated || state.hasLimits || pause >= MaintenanceInterval || duration >= calmSampleInterval {
 		sample := overload.Sample{
 			Duration: duration, BusyShare: min(float64(state.busyDuration)/float64(duration), 1),
-			IsSaturated: isSaturated, Pause: pause,
+			IsSaturated: isSaturated, Pause: pause, CPUTime: s.group.ReadCPUTime(),
 		}
 		s.addViewers(now, controller.Plan(), &sample)
 		controller.RecordSample(now, slices.Index(s.group.shards, s), &sample)

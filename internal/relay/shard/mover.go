@@ -26,6 +26,11 @@ const (
 	WHEPMoveDuration = 5 * time.Second
 	// minStayDuration spares a viewer who has resumed here another optional move.
 	minStayDuration = 30 * time.Second
+	// A stall is two pauses of minStallPause, at most maxStallGap apart. A CPU quota's usual period of 100 ms causes none.
+	minStallPause = 150 * time.Millisecond
+	maxStallGap   = time.Second
+	// stallMemory covers several requests to an SDK viewer, whose notice can be lost, and one move over WHEP.
+	stallMemory = 10 * time.Second
 	// blindMoveDelay is how long the reason for a move must last if the viewer does not ask the target for spare
 	// capacity, as with WHEP. By then gossip has shown whether the other relays have the same trouble.
 	blindMoveDelay = 1500 * time.Millisecond
@@ -67,7 +72,9 @@ type mover struct {
 	remainingCount int
 	// sheddingStartTime is zero while the relay has no viewers in excess.
 	sheddingStartTime time.Time
-	placementChecks   deque.Deque[placementCheck]
+	// longPauseTime is the end of the latest pause of minStallPause, and stallTime that of the latest stall.
+	longPauseTime, stallTime time.Time
+	placementChecks          deque.Deque[placementCheck]
 }
 
 // DeferPlacement moves the viewer after placement.DeferralTime, if another relay then suits its show better.
@@ -123,21 +130,41 @@ func (a *audience) endEvacuation() {
 	}
 }
 
-// isStalling reports whether the shard has lately paused for starvedWait, on a relay that is slow for its region and has too
-// few viewers for a Plan. Its hints keep them from leaving by themselves. See journal/slow-machines.md.
-func (s *Shard) isStalling(now time.Time) bool {
-	if len(s.audiences) == 0 || now.Sub(s.load.longPauseTime) >= hintLifetime {
-		return false
+// recordPause needs two long pauses for a stall. When all relays get a CPU quota, the first round of hints takes one such
+// pause, and each relay can look slow beside the others' older reports.
+func (m *mover) recordPause(now time.Time, pause time.Duration) {
+	if pause < minStallPause {
+		return
 	}
+	if now.Sub(m.longPauseTime)-pause < maxStallGap {
+		m.stallTime = now
+	}
+	m.longPauseTime = now
+}
+
+// isStalling reports whether the shard has lately stalled, on a relay that is slow for its region. All viewers should then
+// move: the hints keep them from leaving by themselves, and a measured capacity does not account for pauses. See
+// journal/slow-machines.md.
+func (s *Shard) isStalling(now time.Time) bool {
+	return len(s.audiences) > 0 && now.Sub(s.mover.stallTime) < stallMemory &&
+		s.group.Cascade.Balancer().IsSlowLag(s.group.Lag.GetLag(now))
+}
+
+// chooseStallShare returns the share of the viewers that may leave a stalling relay at once. If the other relays have just
+// become slow too, each of them gets no more requests than from ordinary shedding.
+func (s *Shard) chooseStallShare() float64 {
 	balancer := s.group.Cascade.Balancer()
-	return balancer.ViewerCount() < overload.MinViewerCount && balancer.IsSelfSlow()
+	if balancer.ViewerCount() < overload.MinViewerCount {
+		return 1
+	}
+	return min(maxLeavingShare*float64(balancer.CountOpenRelays()), 1)
 }
 
 // shedViewers moves SDK viewers before WHEP viewers, and the most degraded first.
 func (s *Shard) shedViewers(now time.Time) {
 	share, isStalling := min(s.group.Admission.Overload.Plan().MoveShare, maxLeavingShare), s.isStalling(now)
 	if isStalling {
-		share = 1
+		share = s.chooseStallShare()
 	}
 	if share == 0 {
 		s.mover.sheddingStartTime = time.Time{}

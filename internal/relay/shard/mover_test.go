@@ -1,10 +1,13 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/liverelay/liverelay/internal/cluster/availability"
+	"github.com/liverelay/liverelay/internal/cluster/membership"
+	"github.com/liverelay/liverelay/internal/ids"
 	"github.com/liverelay/liverelay/internal/relay/admission"
 )
 
@@ -62,33 +65,42 @@ func TestViewerWhoHasJustResumedStays(t *testing.T) {
 	}
 }
 
-// The Controller measures no capacity from so few viewers, and those who have just resumed would stay.
-func TestOnlyASlowRelayWithLongPausesMovesItsLastViewers(t *testing.T) {
-	const viewerCount = 10
-	for _, test := range []struct {
-		isSlow        bool
-		pause         time.Duration
-		otherState    availability.State
-		expectedCount int
+// All viewers have just resumed, so ordinary shedding would move none.
+func TestSlowRelayMovesAllViewersAfterTwoLongPauses(t *testing.T) {
+	const shortPause, longPause = 100 * time.Millisecond, 300 * time.Millisecond
+	stall := []time.Duration{shortPause, longPause, longPause}
+	for name, test := range map[string]struct {
+		pauses                     []time.Duration
+		otherCount                 int
+		otherLoad                  membership.Load
+		viewerCount, expectedCount int
 	}{
-		{true, 300 * time.Millisecond, availability.Open, viewerCount},
-		{true, 300 * time.Millisecond, availability.ResumesOnly, 0},
-		{true, 130 * time.Millisecond, availability.Open, 0},
-		{false, 300 * time.Millisecond, availability.Open, 0},
+		"five open relays":       {stall, 5, membership.Load{}, 100, 100},
+		"two open relays":        {stall, 2, membership.Load{}, 100, 40},
+		"too few for a capacity": {stall, 1, membership.Load{}, 10, 10},
+		"no open relay":          {stall, 5, membership.Load{Availability: availability.Value{State: availability.ResumesOnly}}, 100, 0},
+		"all relays lag":         {stall, 5, membership.Load{Lag: availability.MinSlowLag}, 100, 0},
+		"one long pause":         {[]time.Duration{shortPause, shortPause, shortPause, shortPause, longPause}, 5, membership.Load{}, 100, 0},
+		"two pauses give no lag": {[]time.Duration{longPause, longPause}, 5, membership.Load{}, 100, 0},
 	} {
 		h := newHarness()
-		h.members[0].IsSlow = test.isSlow
-		h.setOtherAvailability(availability.Value{State: test.otherState})
-		for _, peer := range h.addPeers(KindSDK, viewerCount) {
-			peer.Epoch = 1
+		other := h.members[1]
+		other.Load, h.members = test.otherLoad, h.members[:1]
+		for index := range test.otherCount {
+			other.ID = ids.DeriveRelayID(fmt.Sprint("other-", index))
+			h.members = append(h.members, other)
+		}
+		h.setOtherAvailability(test.otherLoad.Availability)
+		for _, peer := range h.addPeers(KindSDK, test.viewerCount) {
+			peer.Epoch, peer.ignoresMoves = 1, true
 		}
 		h.runFor(3 * time.Second)
-		for range 2 {
-			h.now = h.now.Add(test.pause)
-			h.runFor(MaintenanceInterval)
+		for _, pause := range test.pauses {
+			h.now = h.now.Add(frameInterval + pause)
+			h.runFor(MaintenanceInterval / 2)
 		}
 		if count := countAskedToMove(h.peers); count != test.expectedCount {
-			t.Errorf("%+v: %d viewers were asked to move", test, count)
+			t.Errorf("%s: %d viewers were asked to move, expected %d", name, count, test.expectedCount)
 		}
 	}
 }
