@@ -65,5 +65,5 @@ A log line at each hop's first packet found two causes, and reading found a thir
 
 Afterwards, none of 48 runs failed. In 5 of them, the first packet arrived after a later one.
 
-## Open cases
-- **`TestFleetFitsAFullUplink/share=0.9`** failed in 2 of about 300 runs since the bundles. Its second highest load reaches 1.17 in passing runs, against a limit of 1.2. The uplink's first measurement can be a fifth too high.
+## A full uplink
+`TestFleetFitsAFullUplink/share=0.9` failed in 2 of about 300 runs. We blamed the uplink's first measurement, but the one recorded failure had its second overload in the [ninth second](full-uplink.md#later-bursts).

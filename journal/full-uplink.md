@@ -58,6 +58,24 @@ The new rule never fired in 24 seeds of the fleet simulation's random faults, no
 - A cap that is corrected for as long as the link overflows keeps every viewer of a single rendition a little too slow: 65% impaired, against 55% when corrections end after 2.5 s.
 - I ran 24 real variants with two runs on each 8 cores. The generator was invalid in 16, so only their traces were of use.
 
+## Later bursts
+The cap was corrected for 2.5 s, and ended after about 8 s. In between, the senders forgot their congestion together, and the relay ignored a loss of 15% for 1.5 s. Three smaller causes added to the first two seconds and to that burst:
+reports that came together put the link 15% too high, a loss just under 4% left the next keyframe unobserved for 500 ms, and a burst shows as loss only after half a second.
+
+These are runs of the test with an uplink of 0.9, half of them with seed 1. The test allows a second highest load of 1.2.
+
+| Variant | Runs | Second highest load, worst run | Worst load from the third second | Impaired, % |
+|---|---|---|---|---|
+| Before | 90 | 1.16 | 1.16 | 47.0 |
+| A: 12% loss sets the cap at any time, and the link is at most the sent rate times the share that arrives | 90 | 1.16 | 1.16 | 47.4 |
+| A, faster samples once the loss doubles, and a ceiling of 1.5 times the first cap | 90 | 1.21 | 1.21 | 48.7 |
+| A, those samples, and a burst returns the cap to 1.1 times the measured one | 90 | 1.12 | 1.12 | 53.7 |
+| **The same, but to 1.15 times the link's rate, which is at least the mean of the arrivals** | 300 | 1.16 | 1.13 | 47.7 |
+
+Under the ceiling, the loss was steady, and the senders stopped reporting congestion. In the fourth row, one low measurement held the cap down.
+With an uplink of 0.4, the worst run went from 1.22 in 40 to 1.15 in 60, at 22.2% impaired in both. With 0.7, the impaired seconds went from 8.2% to 7.0% in 40 runs each.
+The failure's rate was under 1%, so these runs show a shorter tail, and do not prove that it has gone. No run with real processes has followed.
+
 ## Limits
 - The relay moves more viewers than it must: 28 to 77% reconnect, and the link then carries 0.3 to 0.6 of its rate.
 - The first second is still offered at up to twice the link, because feedback takes that long.

@@ -137,7 +137,7 @@ func (c *Controller) makePlan(now time.Time, total *Sample) *Plan {
 		plan.applyCapacity(availability.ReasonCPU, c.cpu.capacity, total.demand, total.viewerCount)
 	}
 	plan.maxSpeed = c.uplink.limit.computeMaxSpeed(total)
-	plan.hasHeavyLoss = total.viewerCount >= MinViewerCount && total.paths.delivery.hasLossShareAbove(suspectLossShare)
+	plan.hasHeavyLoss = total.viewerCount >= MinViewerCount && c.uplink.loss.isSuspect
 	if c.uplink.capacity > 0 {
 		plan.applyCapacity(availability.ReasonUplink, c.uplink.capacity, total.topDemand, total.viewerCount)
 	}

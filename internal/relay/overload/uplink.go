@@ -125,11 +125,13 @@ type uplinkEstimator struct {
 	capacity    float64
 	holdEndTime time.Time
 	limit       uplinkLimit
+	loss        lossMonitor
 }
 
 func (e *uplinkEstimator) update(now time.Time, total *Sample, meanLoad, dropShare float64) {
 	isCongested := total.paths.indicatesFullUplink(dropShare, now.Sub(e.holdEndTime) < uplinkMemory)
-	e.limit.update(now, total, isCongested)
+	e.loss.update(total.paths.delivery, total.Duration)
+	e.limit.update(now, total, isCongested, e.loss.usual)
 	switch demand := float64(total.topDemand); {
 	case e.isFull(now):
 	case isCongested:

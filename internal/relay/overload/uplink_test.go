@@ -76,3 +76,18 @@ func TestOnlyAnOverflowingUplinkLimitsTheSpeed(t *testing.T) {
 		}
 	}
 }
+
+func TestHeavyLossCorrectsTheLimitAfterTheOnset(t *testing.T) {
+	const viewerCount = 200
+	for lossShare, expectsCorrection := range map[float64]bool{0.1: false, 0.2: true} {
+		r := newFluidRelay(1, viewerCount, 1)
+		for index := range r.viewers {
+			r.viewers[index].IsCongested = true
+		}
+		r.reportLoss(300*time.Millisecond, viewerCount, 0.2)
+		r.reportLoss(onsetDuration, 0, 0)
+		if speed := r.reportLoss(time.Second, viewerCount, lossShare); (speed < 0.8) != expectsCorrection {
+			t.Errorf("lossShare %v: MaxSpeed = %.2f, expected one below 0.8: %v", lossShare, speed, expectsCorrection)
+		}
+	}
+}
