@@ -15,10 +15,13 @@ import (
 
 // linkSummary holds times since the fault.
 type linkSummary struct {
-	viewerCount, resumeCount, deadTargetCount int
-	sendTimes, admissionTimes, excessTimes    []time.Duration
-	impairmentTimes                           []time.Duration
-	causeCounts                               map[experience.Cause]int
+	viewerCount, resumeCount, deadTargetCount    int
+	sendTimes, admissionTimes, excessTimes       []time.Duration
+	impairmentTimes                              []time.Duration
+	delays, noticedDelays, noticedAdmissionTimes []time.Duration
+	// disruptedCount viewers notice, and have another disruption at that time.
+	disruptedCount int
+	causeCounts    map[experience.Cause]int
 }
 
 func main() {
@@ -64,6 +67,8 @@ func main() {
 		fmt.Printf("%-9s viewers %d, resumes %d (%d at dead relays); p10/50/90/99: sent %v admitted %v beyond RTT %v; notice %d at %v %v\n",
 			name, s.viewerCount, s.resumeCount, s.deadTargetCount, listQuantiles(s.sendTimes), listQuantiles(s.admissionTimes),
 			listQuantiles(s.excessTimes), len(s.impairmentTimes), listQuantiles(s.impairmentTimes), s.causeCounts)
+		fmt.Printf("  delay before the fault %v; who notice: delay %v admitted %v, %d with another disruption\n",
+			listQuantiles(s.delays), listQuantiles(s.noticedDelays), listQuantiles(s.noticedAdmissionTimes), s.disruptedCount)
 	}
 }
 
@@ -111,7 +116,25 @@ func (s *linkSummary) addViewer(viewer *record.Viewer, link record.LinkUse, faul
 		}
 		line += fmt.Sprintf(" %v:%d+%d", impairment.Cause, (impairment.Start - fault.Start).Milliseconds(), impairment.Duration().Milliseconds())
 	}
-	return fmt.Sprintf("show %d%s", tap.Show, line), hasNoticed
+	var delay time.Duration
+	for _, delay = range tap.Experience.SampleAppearanceDelays(experience.Interval{Start: fault.Start - time.Second, End: fault.Start}) {
+		s.delays = append(s.delays, delay)
+	}
+	if !hasNoticed {
+		return "", false
+	}
+	s.noticedDelays = append(s.noticedDelays, delay)
+	if isAdmitted {
+		s.noticedAdmissionTimes = append(s.noticedAdmissionTimes, s.admissionTimes[len(s.admissionTimes)-1])
+	}
+	for _, other := range viewer.Disruptions {
+		if other.Cause != fault.Kind && other.Start < window.End && max(other.Start, other.RecoveryStart) > window.Start-time.Second {
+			s.disruptedCount++
+			line += fmt.Sprintf(" (%s:%d)", other.Cause, (other.Start - fault.Start).Milliseconds())
+			break
+		}
+	}
+	return fmt.Sprintf("show %d age %ds delay %d%s", tap.Show, (fault.Start-tap.Time)/time.Second, delay.Milliseconds(), line), true
 }
 
 // listQuantiles returns milliseconds.
