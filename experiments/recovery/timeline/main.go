@@ -38,6 +38,7 @@ func main() {
 		printBystanderDamage(run)
 	}
 	summaries := map[string]*linkSummary{}
+	var bystanders linkSummary
 	for _, fault := range run.Faults {
 		if fault.Kind != *cause {
 			continue
@@ -45,6 +46,7 @@ func main() {
 		for _, viewer := range run.Viewers {
 			isHit := func(d record.Disruption) bool { return d.Cause == *cause && !d.Upstream }
 			if !slices.ContainsFunc(viewer.Disruptions, isHit) {
+				bystanders.addBystander(viewer, fault)
 				continue
 			}
 			link := viewer.Links[0]
@@ -62,6 +64,7 @@ func main() {
 			}
 		}
 	}
+	fmt.Printf("bystanders %d, notice %d at %v\n", bystanders.viewerCount, len(bystanders.impairmentTimes), listQuantiles(bystanders.impairmentTimes))
 	for _, name := range slices.Sorted(maps.Keys(summaries)) {
 		s := summaries[name]
 		fmt.Printf("%-9s viewers %d, resumes %d (%d at dead relays); p10/50/90/99: sent %v admitted %v beyond RTT %v; notice %d at %v %v\n",
@@ -69,6 +72,19 @@ func main() {
 			listQuantiles(s.excessTimes), len(s.impairmentTimes), listQuantiles(s.impairmentTimes), s.causeCounts)
 		fmt.Printf("  delay before the fault %v; who notice: delay %v admitted %v, %d with another disruption\n",
 			listQuantiles(s.delays), listQuantiles(s.noticedDelays), listQuantiles(s.noticedAdmissionTimes), s.disruptedCount)
+	}
+}
+
+// addBystander counts a viewer who has watched for an EventWindow before fault.
+func (s *linkSummary) addBystander(viewer *record.Viewer, fault record.Fault) {
+	tap := viewer.Taps[len(viewer.Taps)-1]
+	if tap.Time > fault.Start-experience.EventWindow || tap.EndTime < fault.Start {
+		return
+	}
+	s.viewerCount++
+	window := experience.Interval{Start: fault.Start, End: fault.Start + experience.EventWindow}
+	if instant := tap.Experience.FindImpairedInstant(window); instant != experience.Never {
+		s.impairmentTimes = append(s.impairmentTimes, instant-fault.Start)
 	}
 }
 
