@@ -5,8 +5,10 @@ import "time"
 const (
 	// maxTrackSkew is how far a track may trail the other before it counts as ended.
 	maxTrackSkew = 2 * time.Second
-	// maxCaptureStep is the longest step of a track's capture times that the timeline keeps.
-	maxCaptureStep = time.Hour
+	// maxCaptureStep is the longest step of a track's capture times that the timeline keeps, and maxBackwardStep the
+	// longest one back that does not count as another clock.
+	maxCaptureStep  = time.Hour
+	maxBackwardStep = 300 * time.Millisecond
 	// backlogStep is a gain on real time that jitter does not explain.
 	backlogStep = 100 * time.Millisecond
 )
@@ -29,6 +31,9 @@ func (b *buffer) addFrame(now time.Duration, frame *Frame) {
 	t.timelineOffset = position - frame.MediaTime().CaptureTime
 	frame.time = position
 	isFirst := !t.hasStarted
+	if !isFirst {
+		frame.time = max(position, t.newest)
+	}
 	t.addFrame(now, frame)
 
 	offset := b.liveOffset(0)
@@ -48,11 +53,13 @@ func (b *buffer) resetLiveOffsets() {
 
 // findPosition returns false if frame's capture time is not on the clock of any earlier frame.
 func (b *buffer) findPosition(frame *Frame) (position time.Duration, ok bool) {
+	own := &b.tracks[frame.kind()]
 	// The frame's own track comes first, because alignTracks may have moved it.
 	for index := range KindCount {
 		t := &b.tracks[(frame.kind()+index)%KindCount]
 		position = frame.MediaTime().CaptureTime + t.timelineOffset
-		if t.hasStarted && t.generation == frame.Generation && (position-t.newest).Abs() <= maxCaptureStep {
+		isInOrder := !own.hasStarted || position >= own.newest-maxBackwardStep
+		if t.hasStarted && t.generation == frame.Generation && isInOrder && (position-t.newest).Abs() <= maxCaptureStep {
 			return position, true
 		}
 	}

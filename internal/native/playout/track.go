@@ -61,8 +61,9 @@ func (t *track) frameAt(index int) *Frame {
 	return *t.frames.At(index)
 }
 
-// end returns the position at which the track runs out.
-func (t *track) end() time.Duration { return t.newest + t.frameDuration }
+// end returns the position at which the track runs out. Positions never decrease, so a clock that stops
+// maxTimestampJitter before it has passed all queued frames.
+func (t *track) end() time.Duration { return t.newest + max(t.frameDuration, 2*maxTimestampJitter) }
 
 // liveOffset returns position minus arrival time for a frame that met no loss or queue.
 func (t *track) liveOffset() time.Duration { return max(t.liveOffsets[0], t.liveOffsets[1]) }
