@@ -16,6 +16,9 @@ const (
 	maxRelayPause = 340 * time.Millisecond
 	// maxQueriedPause replaces it for a conditional resume, whose target hears the relay before that backlog.
 	maxQueriedPause = 280 * time.Millisecond
+	// It covers coveredSenderPause between bundles. A longer pause extends it by up to maxPauseExtension.
+	coveredSenderPause = 92 * time.Millisecond
+	maxPauseExtension  = 20 * time.Millisecond
 	// A resume brings the next frame after one round trip and resumeMargin, for the store and the frame's transfer.
 	resumeMargin = 100 * time.Millisecond
 	// A viewer waits for a silent relay only while its buffer also covers repairRoundTrips after the resume.
@@ -44,12 +47,13 @@ func (r *recovery) planMove(now time.Time) {
 	if e.estimateRelayDelay(now) > 0 || bufferLevel <= 0 {
 		return
 	}
-	// A buffer that would not outlast the probes' round trip leaves no time to find that the first target is dead too.
+	// A buffer that would not outlast the probes' round trip and a repair leaves no time to find that the first target is dead too.
 	targetCount := 1
-	if spareTime < rtt+r.answerMargin() {
+	if spareTime < 2*rtt+r.answerMargin() {
 		targetCount = min(2+int(rtt/rttPerExtraTarget), maxPendingResumes)
 	}
-	r.startSpeculativeResumes(now, targetCount, max(min(maxWait, maxQueriedPause-silence-rtt), 0))
+	extension := min(max(e.playout.GetSenderPause()-coveredSenderPause, 0), maxPauseExtension)
+	r.startSpeculativeResumes(now, targetCount, max(min(maxWait, maxQueriedPause+extension-silence-rtt), 0))
 }
 
 // startSpeculativeResumes offers one ticket to the best alternates, without knowing that the link works, on the condition
