@@ -71,7 +71,7 @@ func (s *Sender) sendAudioPacket(
 		packet.transferCount++
 	}
 	payload, uncopiedID, hasAllCopies := s.appendAudioCopies(now, payload, firstID-1, sizeLimit)
-	needsCopy := s.shouldCopyAudioPacket()
+	needsCopy := s.shouldCopyAudioPacket() || s.shouldCopyFirstAudio()
 	if s.isFullyPadded && (t != nil || isBeforeHint || needsCopy) {
 		payload = s.padFully(payload)
 	}

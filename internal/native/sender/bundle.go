@@ -44,6 +44,8 @@ type bundleState struct {
 	frames       []*media.Frame
 	// New frames are held for the newest bundle's pause, until pauseEndTime.
 	pause, pauseEndTime time.Duration
+	// meterTime is when a metered backlog would have sent the bundles so far.
+	meterTime time.Duration
 	// bufferDelay is from the viewer's latest feedback.
 	bufferDelay time.Duration
 }
@@ -86,7 +88,7 @@ func (s *Sender) canUseBundles(now time.Duration) bool {
 	case !s.bundles.isAccepted, s.queues[kindVideo].transfers.Len() >= chunk.MaxOpenBundles:
 	case s.hasShortDelay(), s.firstFlight != firstFlightNone, s.degradation.isVideoSuspended, s.path.NeedsSmallBursts(now):
 	case s.degradation.limits.SuspensionBitrate != 0: // The relay is so late that audio must not wait behind video.
-	case now < s.lowBufferEndTime && s.path.RTT() > maxLongPauseRTT:
+	case now < s.lowBufferEndTime && s.path.RTT() > maxLongPauseRTT && !s.isContinued:
 	default:
 		audio := s.config.Stream.GetLatest(media.AudioTrack)
 		return s.schedule.canBundle() && (audio == nil || s.countAudioCopies(now, audio) == 0)
@@ -98,9 +100,13 @@ func (s *Sender) canUseBundles(now time.Duration) bool {
 func (s *Sender) startBundle(now time.Duration) (next selection) {
 	var buffer [maxBundleFrames]*media.Frame
 	video, size := buffer[:0], chunk.BundleHeaderSize
-	for burstSize := s.chooseBundleBurstSize(now); len(video) < maxBundleFrames; {
+	backlogSize := s.chooseBundleBurstSize(now)
+	if s.isRefilling(now) {
+		backlogSize = max(backlogSize, minRefillBundleSize)
+	}
+	for len(video) < maxBundleFrames {
 		// A backlog is cut into bundles of one burst, so that the schedule can still skip in it.
-		if nextSize, backlog := s.schedule.peekVideo(); len(video) > 0 && size+nextSize > burstSize && backlog > maxPause {
+		if nextSize, backlog := s.schedule.peekVideo(); len(video) > 0 && size+nextSize > backlogSize && backlog > maxPause {
 			break
 		}
 		if next = s.takeFrame(now, kindVideo); !s.fitsBundle(next, size) {
@@ -134,6 +140,9 @@ func (s *Sender) startBundle(now time.Duration) (next selection) {
 	}
 	if !s.schedule.isLive() {
 		pause = 0
+		if next.frame == nil {
+			pause = s.chooseBacklogPause(now, size)
+		}
 	}
 	s.queueBundle(now, firstIndex, pause)
 	return next
@@ -198,6 +207,10 @@ func (s *Sender) choosePause(now time.Duration) time.Duration {
 	if s.usesLargeBatches() {
 		pause = max(pause, largeBatchInterval+s.chooseBatchExtension()+timerAdvance)
 	}
+	return truncatePause(pause)
+}
+
+func truncatePause(pause time.Duration) time.Duration {
 	// A shorter pause would form no fewer bundles than the frames do.
 	if pause < 3*chunk.PauseUnit {
 		return 0

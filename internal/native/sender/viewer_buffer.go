@@ -48,13 +48,13 @@ func (s *Sender) shouldCopyAudio(now time.Duration) bool {
 // latePollCredit returns how many bytes beyond a burst a late Poll may send. With half a burst, a relay that is busy
 // with a herd would send less than the show's bitrate to slow links, whose bursts are small.
 func (s *Sender) latePollCredit(now time.Duration) int {
-	isRefilling := s.isContinued && now-s.pathStartTime < maxFillDuration
+	isAfterContinuation := s.isContinued && now-s.pathStartTime < maxFillDuration
 	switch {
 	case s.path.HasShallowBuffer() || s.path.IsCongested(now):
 	case s.usesLargeBatches():
 		// The larger burst is part of the credit.
 		return max(congestion.MaxLatePollCredit+s.path.BurstSize()/2-s.burstSize(), 0)
-	case isRefilling:
+	case isAfterContinuation:
 		return max(congestion.MaxLatePollCredit, s.burstSize()/2)
 	}
 	return s.burstSize() / 2
