@@ -63,8 +63,8 @@ An auction's viewer costs the same as before: 814 and 845 µs against 834 and 82
 | On cell_weak, 4.5% noticed a crash, against 2.7, and on cell_edge 78% froze, against 64 | A continuation could not name what lay behind a bundle's hole, so the next relay's small budget went to repeats | The receiver turns those bytes into chunks: 2.7% and 67%. |
 | 35% resumed for a relay's pause of 200 ms | The two pauses add up | A silence counts from 70 ms before the announced end. **A crash is answered up to 90 ms later.** |
 | 16% noticed a relay without its feed, against 11 | The last bundle made the feed look alive for longer | The header states how long its newest frame was held: 7.6%. |
-| On cell_edge, 24% noticed a killed relay, against 11 to 14 | A bundle has no audio copies | Chunks while such a viewer's buffer fills: 17%. That is still worse. |
-| 13% skipped frames after one kind of switch, against 4 | Audio that returned first moved the stopped clock past a hole in the video | The clock stays at the video's end: 7%. That is still worse. |
+| On cell_edge, 24% noticed a killed relay, against 11 to 14 | A bundle has no audio copies | Chunks while such a viewer's buffer fills: 17%. A [continuation](herd-backlog.md#slow-links) now uses larger bundles instead, which more than undoes that. |
+| 13% skipped frames after one kind of switch, against 4 | Audio that returned first moved the stopped clock past a hole in the video | The clock stays at the video's end: 7%. After later fixes, 8 of 1,000 seeds skip, against 11 before bundles. |
 | A full uplink was overloaded for a second longer | A lost burst scored as one run of losses | Small bursts for 2.5 s, and a higher score. Scoring it on every link impaired 32% of the seconds after a switch to a policed link, against 28. It now needs a fast link: 19%. |
 | Ten viewers behind 6 Mbit/s and a queue of 50 ms had 2% impaired seconds, against 1 | Not found | Chunks on congested and shared paths: 1.5%. That is still worse. |
 

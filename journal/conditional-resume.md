@@ -116,3 +116,5 @@ Of 400 such viewers in virtual time, 16% noticed. Nothing that we tried was wort
 | Audio copies on slower links | 17.3 |
 | Slow playback below two thirds of the buffer, instead of half | 12.3, and the p95 of everyone's delay rises by 34 ms |
 | That, and extra parity for 1.2 s; or audio parity; or a low buffer for 2 s | 13.8; 14.0; 12.5 |
+
+The cause was the link's queue, and [herd-backlog](herd-backlog.md#slow-links) halves that share.

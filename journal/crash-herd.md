@@ -116,5 +116,6 @@ Both resumes of two round trips in the first run's warm-up were such second resu
 connection, so it probably counted the first connection's check. That rule is unchanged, and can only overcount.
 
 ### Open: the goals of 1,000 ms and 5%
+[A metered backlog](herd-backlog.md) has since lowered this peak.
 For a second, all 32 cores are over 85% busy, with 100 to 170 runnable threads. A relay gets about 2 cores, and its shards wait 60 to 130 ms for one, even without a
 collection. The median resume takes 110 to 170 ms more than its round trip. Nearly all who notice first see a wrong speed. Of the gaps that end after 1,000 ms, nine in ten are on the two slowest links.

@@ -85,6 +85,8 @@ The first bundles paused for up to 160 ms and counted the silence from 70 ms bef
 | **112 ms** | 14.2 | 5.8% | Pass |
 | 96 ms | 15.5 | 0.1% | Pass |
 
+The hold of a conditional resume has since grown by 20 ms after a pause of 112 ms. Over 200 seeds per link, that lowers the 5.8% to 1.3%. Adding the 20 ms for all viewers gave 0.2%, but also delays the weak links, which have no time to spare.
+
 The sends are from `sweep watch --show audio`, and the resumes from `TestNoticedFaults -trials 40`. With 112 and 96 ms, 0.8% noticed a crash.
 
 Not built: an empty packet within the pause costs the send that the pause saves. Heartbeats between relays would let a resume's target know how long the silent relay has been silent, and allow any pause, at the cost of a new detector.
