@@ -29,7 +29,7 @@ func (b *buffer) addFrame(now time.Duration, frame *Frame) {
 	}
 	t.generation = frame.Generation
 	t.timelineOffset = position - frame.MediaTime().CaptureTime
-	frame.time = position
+	frame.time, t.capturePosition = position, position
 	isFirst := !t.hasStarted
 	if !isFirst {
 		frame.time = max(position, t.newest)
@@ -58,7 +58,7 @@ func (b *buffer) findPosition(frame *Frame) (position time.Duration, ok bool) {
 	for index := range KindCount {
 		t := &b.tracks[(frame.kind()+index)%KindCount]
 		position = frame.MediaTime().CaptureTime + t.timelineOffset
-		isInOrder := !own.hasStarted || position >= own.newest-maxBackwardStep
+		isInOrder := !own.hasStarted || own.generation != frame.Generation || position >= own.capturePosition-maxBackwardStep
 		if t.hasStarted && t.generation == frame.Generation && isInOrder && (position-t.newest).Abs() <= maxCaptureStep {
 			return position, true
 		}

@@ -33,6 +33,8 @@ type track struct {
 	timelineOffset time.Duration
 	// The newest frame is at position newest, plays for frameDuration and arrived at arrivalTime.
 	newest, frameDuration, arrivalTime time.Duration
+	// capturePosition is that of the newest frame's capture time. It is below newest if that frame was out of order.
+	capturePosition time.Duration
 	// steps holds the latest intervals between video frames. They are 0 until two frames have arrived.
 	steps [3]time.Duration
 	// Until incompleteEndTime, the sender is assumed to leave out video. It last skipped to the position skipEnd.

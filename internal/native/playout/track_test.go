@@ -3,6 +3,8 @@ package playout
 import (
 	"testing"
 	"time"
+
+	"github.com/liverelay/liverelay/internal/media"
 )
 
 func TestQueuedFramesPlayAfterCaptureTimesGoBack(t *testing.T) {
@@ -18,4 +20,23 @@ func TestQueuedFramesPlayAfterCaptureTimesGoBack(t *testing.T) {
 		h.runFor(2 * fillDuration)
 		h.checkSteady(t, DefaultTargetDelay)
 	}
+}
+
+func TestTracksShareTheirClockIfANewGenerationBeginsWithOlderVideo(t *testing.T) {
+	var b buffer
+	addFrame := func(kind Kind, generation media.Generation, captureTime time.Duration) time.Duration {
+		frame := &Frame{}
+		frame.Track, frame.Generation, frame.CaptureTime, frame.Data = media.Track(kind), generation, captureTime.Microseconds(), []byte{0xf8}
+		b.addFrame(0, frame)
+		return frame.time
+	}
+	addFrame(Audio, 1, second)
+	previous := addFrame(Video, 1, second)
+	audioPosition := addFrame(Audio, 2, time.Minute)
+	for age := second; age >= 0; age -= 40 * millisecond {
+		position := addFrame(Video, 2, time.Minute-age)
+		checkBetween(t, "video position", position, previous, audioPosition)
+		previous = position
+	}
+	checkBetween(t, "position of the audio's capture time", previous, audioPosition, audioPosition)
 }
