@@ -66,7 +66,7 @@ func NewPublisher(options PublisherOptions) (*Publisher, error) {
 		inner.OnCue = p.fireCue
 	}
 	if options.OnParticipantsChange != nil {
-		inner.OnGuests, inner.IsInConversation = p.applyParticipants, p.participants.isPlaying
+		inner.OnCueList, inner.IsInConversation = p.applyParticipants, p.participants.isPlaying
 	}
 	for index := range max(len(options.Layers), 1) {
 		queue := publisher.NewFrameQueue(options.HasAudio && index == 0, func() { p.requestKeyframe(index) })

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/liverelay/liverelay/internal/shows"
+	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
 // configureParticipants prepares the group that plays the other participants with the Publisher's token.
@@ -25,11 +25,11 @@ func (p *Publisher) configureParticipants() {
 	}
 }
 
-// applyParticipants takes the host's show, which is empty for the host itself, and all its guests.
-func (p *Publisher) applyParticipants(parent string, guests []shows.Guest) {
-	participants := slices.DeleteFunc(convertGuests(guests), func(guest Guest) bool { return guest.Show == p.options.Show })
-	if parent != "" {
-		participants = slices.Insert(participants, 0, Guest{Show: parent})
+// applyParticipants uses the list's Parent, which is empty for the host itself, and all its Guests.
+func (p *Publisher) applyParticipants(list signaling.CueList) {
+	participants := slices.DeleteFunc(convertGuests(list.Guests), func(guest Guest) bool { return guest.Show == p.options.Show })
+	if list.Parent != "" {
+		participants = slices.Insert(participants, 0, Guest{Show: list.Parent})
 	}
 	p.participants.applyList(p.runContext, participants, 0)
 }

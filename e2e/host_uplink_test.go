@@ -24,7 +24,7 @@ func TestHostKeepsItsSessionWithALongRoundTrip(t *testing.T) {
 	go func() {
 		_ = publisher.Publish(ctx, publisher.Options{ // The missing frames show a failure.
 			URL: signaling.BuildEndpointURL(gatewayURL, show.name, signaling.WHIP), Token: token,
-			Sources: []source.Source{source.NewDemo()}, OnAccepted: func() { sessions <- struct{}{} },
+			Sources: []source.Source{source.NewDemo()}, OnAccepted: func(*signaling.Session) { sessions <- struct{}{} },
 		})
 	}()
 	waitForFrames(t, listFrames, media.FirstVideoTrack, 60)

@@ -26,5 +26,5 @@ decode-only frames: 4 to 6 ms with a decoder that takes no time. After a decoder
 | Android's classes: `mobile/android` | The app's | 203, to copy |
 | Queue, clocks and lifecycle: five files of `mobile` | The app's | 618 |
 
-No earlier app exists to count, so "before" means the code that now exists. [The reference](../docs/sdk-reference.md#what-has-been-tested) has the times.
+No earlier app exists to count, so "before" means the code that now exists. [Benchmarks](../docs/benchmarks.md#the-player-view) has the times.
 The fake Android classes are our own reading of the API. The names of ten of their less common members were compared with the declarations in `@nativescript/types-android`.

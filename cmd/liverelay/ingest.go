@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"os/exec"
 	"runtime"
 	"time"
@@ -26,16 +27,20 @@ import (
 const coresPerShow = 2
 
 type ingestCommand struct {
-	Gateway            []string `required:"" sep:"none" placeholder:"URL" help:"Gateway to publish to. Repeat it to name fallbacks, in order of preference."`
-	RTMP               string   `placeholder:":1935" help:"TCP address for RTMP, which sends tokens in clear text."`
-	RTMPS              string   `placeholder:":443" help:"TCP address for RTMP over TLS."`
-	TLSCertificateFile string   `placeholder:"FILE" help:"PEM certificate chain for RTMPS."`
-	TLSKeyFile         string   `placeholder:"FILE" help:"PEM private key for RTMPS."`
-	SRT                string   `placeholder:":8890" help:"UDP address for SRT, which sends tokens in clear text."`
-	SRTPassphrase      string   `env:"SRT_PASSPHRASE" placeholder:"TEXT" help:"Passphrase that SRT hosts must encrypt with."`
-	MaxShows           uint16   `placeholder:"N" help:"Refuse further shows. The default is one for every two cores."`
-	Admin              string   `placeholder:"127.0.0.1:7842" help:"TCP address for /metrics and /readyz."`
-	FFmpeg             string   `name:"ffmpeg" default:"ffmpeg" help:"ffmpeg 5.1 or later, with libx264 and libopus."`
+	Gateway            []string         `required:"" sep:"none" placeholder:"URL" help:"Gateway to publish to. Repeat it to name fallbacks, in order of preference."`
+	RTMP               string           `placeholder:":1935" help:"TCP address for RTMP, which sends tokens in clear text."`
+	RTMPS              string           `placeholder:":443" help:"TCP address for RTMP over TLS."`
+	TLSCertificateFile string           `placeholder:"FILE" help:"PEM certificate chain for RTMPS and --whips."`
+	TLSKeyFile         string           `placeholder:"FILE" help:"PEM private key for RTMPS and --whips."`
+	SRT                string           `placeholder:":8890" help:"UDP address for SRT, which sends tokens in clear text."`
+	SRTPassphrase      string           `env:"SRT_PASSPHRASE" placeholder:"TEXT" help:"Passphrase that SRT hosts must encrypt with."`
+	WHIP               string           `name:"whip" placeholder:"127.0.0.1:8889" help:"TCP address for WHIP over HTTP, which sends tokens in clear text."`
+	WHIPS              string           `name:"whips" env:"WHIPS" placeholder:":8443" help:"TCP address for WHIP over HTTPS."`
+	Media              netip.AddrPort   `default:"[::]:8189" help:"UDP and TCP address for WHIP's media."`
+	MediaAdvertise     []netip.AddrPort `env:"MEDIA_ADVERTISE" placeholder:"IP:PORT" help:"Addresses at which hosts reach --media. Required unless that names one IP address."`
+	MaxShows           uint16           `placeholder:"N" help:"Refuse further shows. The default is one for every two cores."`
+	Admin              string           `placeholder:"127.0.0.1:7842" help:"TCP address for /metrics and /readyz."`
+	FFmpeg             string           `name:"ffmpeg" default:"ffmpeg" help:"ffmpeg 5.1 or later, with libx264 and libopus."`
 
 	Renditions   bridge.Renditions `placeholder:"1280:1750,854:700,426:250" help:"Longer side:kbit/s[:baseline] of each rendition."`
 	DrainTimeout time.Duration     `default:"30s" help:"How long shows may continue after SIGTERM."`
@@ -45,8 +50,16 @@ func (c ingestCommand) Run(signalContext context.Context) error {
 	if err := validateGatewayFlags(c.Gateway); err != nil {
 		return err
 	}
-	if c.RTMP == "" && c.RTMPS == "" && c.SRT == "" {
-		return errors.New("give at least one of --rtmp, --rtmps and --srt")
+	if c.RTMP == "" && c.RTMPS == "" && c.SRT == "" && !c.hasWHIP() {
+		return errors.New("give at least one of --rtmp, --rtmps, --srt, --whip and --whips")
+	}
+	if c.hasWHIP() && len(c.MediaAdvertise) == 0 && c.Media.Addr().IsUnspecified() {
+		return fmt.Errorf("--media is %s, so WHIP needs --media-advertise with this server's public IP:PORT", c.Media)
+	}
+	for _, address := range c.MediaAdvertise {
+		if address.Addr().IsUnspecified() || address.Port() == 0 {
+			return fmt.Errorf("--media-advertise is %s, expected an IP address and a port that hosts can reach", address)
+		}
 	}
 	if c.DrainTimeout < 0 {
 		return fmt.Errorf("--drain-timeout is %v, expected at least 0s", c.DrainTimeout)
@@ -84,21 +97,24 @@ func (c ingestCommand) Run(signalContext context.Context) error {
 		server.Drain(drainContext)
 		stopServing()
 	})()
-	options.Logger.Info("ingest starts", "rtmp", c.RTMP, "rtmps", c.RTMPS, "srt", c.SRT, "max_shows", options.MaxShowCount)
+	options.Logger.Info("ingest starts", "rtmp", c.RTMP, "rtmps", c.RTMPS, "srt", c.SRT, "whip", c.WHIP, "whips", c.WHIPS,
+		"max_shows", options.MaxShowCount)
 	return c.serveListeners(ctx, server, options.Logger)
 }
 
+func (c ingestCommand) hasWHIP() bool { return c.WHIP != "" || c.WHIPS != "" }
+
 func (c ingestCommand) serveListeners(ctx context.Context, server *bridge.Server, logger *slog.Logger) error {
 	checkReadiness, tlsConfig := server.CheckReadiness, &tls.Config{}
-	if c.RTMPS != "" {
+	if c.RTMPS != "" || c.WHIPS != "" {
 		certificate, err := node.LoadIngestCertificate(c.TLSCertificateFile, c.TLSKeyFile, logger)
 		if err != nil {
-			return fmt.Errorf("--rtmps needs --tls-certificate-file and --tls-key-file: %w", err)
+			return fmt.Errorf("--rtmps and --whips need --tls-certificate-file and --tls-key-file: %w", err)
 		}
 		tlsConfig.GetCertificate = certificate.GetCertificate
 		checkReadiness = func() error { return cmp.Or(server.CheckReadiness(), certificate.CheckValidity()) }
 		prometheus.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "liverelay_ingest_certificate_expiry_timestamp_seconds", Help: "Expiry of the RTMPS certificate, in Unix time.",
+			Name: "liverelay_ingest_certificate_expiry_timestamp_seconds", Help: "Expiry of the TLS certificate, in Unix time.",
 		}, certificate.GetExpiry))
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -112,6 +128,17 @@ func (c ingestCommand) serveListeners(ctx context.Context, server *bridge.Server
 				return fmt.Errorf("%s: %w", flag, err)
 			}
 			return serve(listener)
+		})
+	}
+	if c.hasWHIP() {
+		whip, err := server.ListenWHIP(c.Media, c.MediaAdvertise)
+		if err != nil {
+			return fmt.Errorf("--media: %w", err)
+		}
+		group.Go(func() error { return whip.ServeMedia(ctx) })
+		serveTCP("--whip", c.WHIP, func(listener net.Listener) error { return whip.ServeSignaling(ctx, listener) })
+		serveTCP("--whips", c.WHIPS, func(listener net.Listener) error {
+			return whip.ServeSignaling(ctx, tls.NewListener(listener, tlsConfig))
 		})
 	}
 	serveTCP("--rtmp", c.RTMP, func(listener net.Listener) error { return server.ServeRTMP(ctx, listener) })

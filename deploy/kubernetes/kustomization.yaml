@@ -14,7 +14,7 @@ images:
   - name: liverelay-ingest
     newName: registry.example.com/liverelay-ingest
     newTag: VERSION
-patches:
+patches: # For WHIP at ingest, add the path ingest-whip.yaml.
   - path: pod-patch.yaml
     target: {group: apps, name: "store|relay|gateway|egress"}
   - target: {kind: StatefulSet, name: egress} # The image with ffmpeg.

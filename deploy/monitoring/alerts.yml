@@ -174,7 +174,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "The RTMPS certificate of {{ $labels.instance }} has expired, or will within 14 days. Renew --tls-certificate-file."
+          summary: "The TLS certificate of {{ $labels.instance }} has expired, or will within 14 days. Renew --tls-certificate-file."
       - alert: LiverelayCertificateExpiring
         expr: min by (region) (liverelay_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         for: 1h

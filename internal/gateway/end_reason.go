@@ -16,7 +16,7 @@ import (
 var showEndPattern = regexp.MustCompile(`show(_| has )ended$`)
 
 // addEndReason tells a publisher, and no viewer, why an operator has ended its show or its parent.
-func (e *endpoint) addEndReason(handle showHandler) showHandler {
+func (e *endpoint) addEndReason(handle ShowHandler) ShowHandler {
 	if e.protocol != signaling.WHIP || e.FindShowEnd == nil {
 		return handle
 	}
@@ -35,7 +35,7 @@ func (e *endpoint) addEndReason(handle showHandler) showHandler {
 func (e *endpoint) findEndReason(request *http.Request) string {
 	show := request.PathValue("show")
 	end, _ := e.FindShowEnd(show)
-	token, _ := getBearerToken(request) // The verification refuses an empty token.
+	token, _ := GetBearerToken(request) // The verification refuses an empty token.
 	claimed, _ := auth.ParseAdmittedToken(token, show)
 	// A session outlasts its token, which is therefore verified at a time before its expiry.
 	if verified, err := e.verifyPublisher(request, claimed.Expiry.Add(-time.Second)); err == nil && verified.Parent != "" {

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"mime"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -38,7 +39,7 @@ type endpoint struct {
 
 func (e *endpoint) registerHandlers(mux *http.ServeMux) {
 	path := "/v1/shows/{show}/" + string(e.protocol)
-	for pattern, handle := range map[string]showHandler{
+	for pattern, handle := range map[string]ShowHandler{
 		"POST " + path:                  e.handleOffer,
 		"GET " + path:                   handleGet,
 		"GET " + path + "/{session}":    handleGet,
@@ -48,18 +49,18 @@ func (e *endpoint) registerHandlers(mux *http.ServeMux) {
 		mux.Handle(pattern, e.addEndReason(handle))
 	}
 	if e.protocol == signaling.WHEP {
-		mux.Handle("POST "+path+"/{session}", showHandler(e.handleReport))
-		mux.Handle("GET "+path+"/{session}/state", showHandler(e.handleSessionStateRequest))
+		mux.Handle("POST "+path+"/{session}", ShowHandler(e.handleReport))
+		mux.Handle("GET "+path+"/{session}/state", ShowHandler(e.handleSessionStateRequest))
 	} else {
-		mux.Handle("POST "+path+"/{session}", showHandler(e.handleAdmissionRenewal))
-		mux.Handle("GET "+path+"/{session}/cues", showHandler(e.handleCueRequest))
+		mux.Handle("POST "+path+"/{session}", ShowHandler(e.handleAdmissionRenewal))
+		mux.Handle("GET "+path+"/{session}/cues", ShowHandler(e.handleCueRequest))
 	}
 }
 
-// showHandler serves a path that names a valid show. Its error becomes the response.
-type showHandler func(http.ResponseWriter, *http.Request) error
+// ShowHandler serves a path that names a valid show. Its error becomes the response.
+type ShowHandler func(http.ResponseWriter, *http.Request) error
 
-func (handle showHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+func (handle ShowHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	err := ids.ValidateShowName(request.PathValue("show"))
 	if err == nil {
 		err = handle(writer, request)
@@ -78,7 +79,7 @@ func handleGet(writer http.ResponseWriter, _ *http.Request) error {
 
 func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request) error {
 	// Reading comes first, so that a slow upload holds no slot.
-	body, err := readBody(writer, request, signaling.SDPMediaType)
+	body, err := ReadBody(writer, request, signaling.SDPMediaType)
 	if err != nil {
 		return err
 	}
@@ -103,8 +104,8 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 	query := request.URL.Query()
 	var isDeferred bool
 	for name, flag := range map[string]*bool{"standby": &creation.Standby, "deferred": &isDeferred} {
-		if *flag, err = strconv.ParseBool(query.Get(name)); err != nil && query.Has(name) {
-			return fmt.Errorf("parameter %s is %.40q, expected true or false", name, query.Get(name))
+		if *flag, err = ParseBoolParameter(query, name); err != nil {
+			return err
 		}
 	}
 	if isDeferred {
@@ -150,10 +151,24 @@ func (e *endpoint) handleOffer(writer http.ResponseWriter, request *http.Request
 		value := fmt.Sprintf("%s.%d", appendCheckpoint(sessionName, checkpoint), session.HostID)
 		writer.Header().Set(signaling.ReconnectHeader, value)
 	}
+	WriteAnswer(writer, request, sessionName, offer, session.Local)
+	return nil
+}
+
+// ParseBoolParameter returns false for an absent parameter.
+func ParseBoolParameter(query url.Values, name string) (bool, error) {
+	value, err := strconv.ParseBool(query.Get(name))
+	if err != nil && query.Has(name) {
+		return false, fmt.Errorf("parameter %s is %.40q, expected true or false", name, query.Get(name))
+	}
+	return value, nil
+}
+
+// WriteAnswer reports that offer has created the session sessionName.
+func WriteAnswer(writer http.ResponseWriter, request *http.Request, sessionName string, offer *signaling.Offer, local signaling.Transport) {
 	writer.Header().Set("Location", buildLocation(request, sessionName))
 	writer.Header().Set("Accept-Patch", signaling.FragmentMediaType)
-	writeDescription(writer, http.StatusCreated, signaling.SDPMediaType, session.Local, offer.BuildAnswer)
-	return nil
+	writeDescription(writer, http.StatusCreated, signaling.SDPMediaType, local, offer.BuildAnswer)
 }
 
 // listOffers returns the offers to try, in order. A host first asks each working relay for an exclusive session, so that
@@ -222,7 +237,15 @@ func (e *endpoint) handlePatch(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
-	body, err := readBody(writer, request, signaling.FragmentMediaType)
+	return ServePatch(writer, request, func(update signaling.UpdateSessionRequest) (signaling.SessionState, error) {
+		update.SessionReference = reference
+		return callSessionRelay[signaling.SessionState](request.Context(), e.gateway, relay, signaling.UpdateSessionPath, update)
+	})
+}
+
+// ServePatch parses a PATCH of a session, and answers with the result of apply.
+func ServePatch(writer http.ResponseWriter, request *http.Request, apply func(signaling.UpdateSessionRequest) (signaling.SessionState, error)) error {
+	body, err := ReadBody(writer, request, signaling.FragmentMediaType)
 	if err != nil {
 		return err
 	}
@@ -230,14 +253,14 @@ func (e *endpoint) handlePatch(writer http.ResponseWriter, request *http.Request
 	if err != nil {
 		return err
 	}
-	update := signaling.UpdateSessionRequest{SessionReference: reference, ETag: request.Header.Get("If-Match"), Credentials: fragment.Credentials}
+	update := signaling.UpdateSessionRequest{ETag: request.Header.Get("If-Match"), Credentials: fragment.Credentials}
 	switch update.ETag {
 	case "":
 		return rpc.NewError(http.StatusPreconditionRequired, "PATCH requires If-Match with the session's ETag, or * for an ICE restart")
 	case "*", `"*"`: // RFC 9725 4.3.3 quotes the wildcard, and RFC 9110 does not.
 		update.ETag = ""
 	}
-	state, err := callSessionRelay[signaling.SessionState](request.Context(), e.gateway, relay, signaling.UpdateSessionPath, update)
+	state, err := apply(update)
 	switch {
 	case err != nil:
 	case state.IsRestarted:
@@ -278,7 +301,7 @@ func (e *endpoint) handleDelete(writer http.ResponseWriter, request *http.Reques
 // findSession does not verify the token. The relay compares it with the one that it admitted, which
 // may have expired since.
 func (e *endpoint) findSession(request *http.Request) (relay membership.Member, reference signaling.SessionReference, err error) {
-	token, err := getBearerToken(request)
+	token, err := GetBearerToken(request)
 	if err != nil {
 		return relay, reference, err
 	}
@@ -313,8 +336,8 @@ func parseSessionName(name string) (relay ids.RelayID, key string) {
 	return ids.RelayID(id), key
 }
 
-// getBearerToken also accepts the Basic password, which is how a client sends https://:TOKEN@host/.
-func getBearerToken(request *http.Request) (string, error) {
+// GetBearerToken also accepts the Basic password, which is how a client sends https://:TOKEN@host/.
+func GetBearerToken(request *http.Request) (string, error) {
 	if _, password, _ := request.BasicAuth(); password != "" {
 		return password, nil
 	}
@@ -327,7 +350,7 @@ func getBearerToken(request *http.Request) (string, error) {
 }
 
 func (g *gateway) verifyPublisher(request *http.Request, now time.Time) (auth.VerifiedToken, error) {
-	token, err := getBearerToken(request)
+	token, err := GetBearerToken(request)
 	if err != nil {
 		return auth.VerifiedToken{}, err
 	}
@@ -372,7 +395,8 @@ func (g *gateway) checkAccess(token auth.VerifiedToken, show string) error {
 	return nil
 }
 
-func readBody(writer http.ResponseWriter, request *http.Request, expectedType string) (string, error) {
+// ReadBody refuses another media type, and a body of over signaling.MaxSDPSize.
+func ReadBody(writer http.ResponseWriter, request *http.Request, expectedType string) (string, error) {
 	if mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type")); mediaType != expectedType {
 		return "", rpc.NewError(http.StatusUnsupportedMediaType, "Content-Type is %.60q, expected %s", mediaType, expectedType)
 	}

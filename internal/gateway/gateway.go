@@ -106,15 +106,15 @@ func NewServer(options Options) *http.Server {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/bootstrap", g.serveBootstrap)
 	mux.HandleFunc("GET /v1/time", g.serveTime)
-	mux.Handle("POST /v1/shows/{show}/passes", showHandler(g.handlePassRequest))
-	mux.Handle("POST /v1/shows/{show}/stream-keys", showHandler(g.handleStreamKeyRequest))
-	mux.Handle("GET /v1/shows/{show}/state", showHandler(g.handleStateRequest))
+	mux.Handle("POST /v1/shows/{show}/passes", ShowHandler(g.handlePassRequest))
+	mux.Handle("POST /v1/shows/{show}/stream-keys", ShowHandler(g.handleStreamKeyRequest))
+	mux.Handle("GET /v1/shows/{show}/state", ShowHandler(g.handleStateRequest))
 	for _, protocol := range []signaling.Protocol{signaling.WHIP, signaling.WHEP} {
 		(&endpoint{g, protocol}).registerHandlers(mux)
 	}
 	web.RegisterHandlers(mux, options.FallbackURLs)
 	return &http.Server{
-		Handler:           promhttp.InstrumentHandlerCounter(requests, addCommonHeaders(mux, options.Keyring.GetRegion())),
+		Handler:           promhttp.InstrumentHandlerCounter(requests, AddCommonHeaders(mux, options.Keyring.GetRegion())),
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 15 * time.Second, WriteTimeout: 30 * time.Second,
 		// A player that recovers on an open connection saves two round trips.
 		IdleTimeout:    5 * time.Minute,
@@ -124,12 +124,14 @@ func NewServer(options Options) *http.Server {
 	}
 }
 
-// addCommonHeaders names the region, and admits every origin. That is safe because only bearer tokens, never cookies,
-// authorize.
-func addCommonHeaders(next http.Handler, region string) http.Handler {
+// AddCommonHeaders names the region, unless that is empty, and admits every origin. That is safe because only bearer
+// tokens, never cookies, authorize.
+func AddCommonHeaders(next http.Handler, region string) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		header := writer.Header()
-		header.Set(signaling.RegionHeader, region)
+		if region != "" {
+			header.Set(signaling.RegionHeader, region)
+		}
 		header.Set("Access-Control-Allow-Origin", "*")
 		header.Set("Access-Control-Expose-Headers",
 			"Location, ETag, Link, Accept-Patch, Accept-Post, Retry-After, "+signaling.AdmissionHeader+", "+

@@ -50,7 +50,7 @@ var errGuestLeft = rpc.NewError(http.StatusGone, "%s", control.StatusGuestLeft)
 
 // verifyViewer verifies the token with which the request plays its show.
 func (g *gateway) verifyViewer(request *http.Request) (auth.VerifiedToken, error) {
-	token, err := getBearerToken(request)
+	token, err := GetBearerToken(request)
 	if err != nil {
 		return auth.VerifiedToken{}, err
 	}

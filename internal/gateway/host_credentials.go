@@ -18,7 +18,7 @@ const maxHostCredentialLifetime = revocation.DefaultLifetime
 // show. Nor does a rotation of the node secret. The removal of its signing key does, because that may have leaked.
 // The origin checks revocations as of now.
 func (g *gateway) verifyHost(request *http.Request) (verified auth.VerifiedToken, renewedAdmission string, err error) {
-	token, err := getBearerToken(request)
+	token, err := GetBearerToken(request)
 	if err != nil {
 		return verified, "", err
 	}

@@ -53,7 +53,7 @@ func parseLimits(query url.Values) (rtpmedia.RenditionLimits, error) {
 
 // readReport returns a zero report with an error.
 func readReport(writer http.ResponseWriter, request *http.Request) (report signaling.PlaybackReport, err error) {
-	body, err := readBody(writer, request, "application/json")
+	body, err := ReadBody(writer, request, "application/json")
 	if err != nil {
 		return report, err
 	}

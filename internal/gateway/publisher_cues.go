@@ -18,6 +18,20 @@ func (e *endpoint) handleCueRequest(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
+	return ServeCues(writer, request, func(ctx context.Context, firstIndex int) (signaling.CueList, error) {
+		call := signaling.CueRequest{SessionReference: reference, FirstIndex: firstIndex}
+		list, err := rpc.Call[signaling.CueRequest, signaling.CueList](ctx, e.RPCClient, relay.NodeAddress, signaling.WaitForCuesPath, call)
+		if err != nil && !isClientError(err) {
+			err = errRelaySilent
+		}
+		return list, err
+	})
+}
+
+// ServeCues answers a long poll with the result of waitForCues, whose context ends a little after signaling.MaxCueWait.
+func ServeCues(
+	writer http.ResponseWriter, request *http.Request, waitForCues func(ctx context.Context, firstIndex int) (signaling.CueList, error),
+) error {
 	after := cmp.Or(request.URL.Query().Get("after"), "0")
 	firstIndex, err := strconv.ParseUint(after, 10, 31)
 	if err != nil {
@@ -25,13 +39,9 @@ func (e *endpoint) handleCueRequest(writer http.ResponseWriter, request *http.Re
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), signaling.MaxCueWait+relayTimeout)
 	defer cancel()
-	call := signaling.CueRequest{SessionReference: reference, FirstIndex: int(firstIndex)}
-	list, err := rpc.Call[signaling.CueRequest, signaling.CueList](ctx, e.RPCClient, relay.NodeAddress, signaling.WaitForCuesPath, call)
-	if isClientError(err) {
-		return err
-	}
+	list, err := waitForCues(ctx, int(firstIndex))
 	if err != nil {
-		return errRelaySilent
+		return err
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Cache-Control", "no-store")

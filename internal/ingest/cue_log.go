@@ -48,6 +48,14 @@ func (l *CueLog) setGuests(guests *[]shows.Guest) {
 	}
 }
 
+// AddList takes the cues and guests that another log has returned. It wakes the waiting calls even without a cue.
+func (l *CueLog) AddList(messages []cue.Message, guests []shows.Guest) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.guests = &guests
+	l.appendMessages(append(slices.Clip(messages), cue.Message{})...)
+}
+
 // GetGuests returns the guests of the publisher's show, or of its parent.
 func (l *CueLog) GetGuests() []shows.Guest {
 	l.mutex.Lock()

@@ -1,5 +1,5 @@
-// Package bridge implements `liverelay ingest`. It accepts RTMP, RTMPS and SRT, transcodes each show with ffmpeg,
-// and publishes it over WHIP. It holds no keys: the gateway verifies each host's token.
+// Package bridge implements `liverelay ingest`. It accepts RTMP, RTMPS, SRT and WHIP, transcodes each show with
+// ffmpeg, and publishes it over WHIP. It holds no keys: the gateway verifies each host's token.
 package bridge
 
 import (
@@ -158,15 +158,22 @@ func (s *Server) recordOverload(logger *slog.Logger, effortIndex int) {
 		"preset", effort.preset, "max_fps", effort.maxFrameRate, "size_divisor", effort.sizeDivisor)
 }
 
-// serveHost publishes one connection's show until either side ends it. ffmpeg starts only after the gateway has
-// accepted the token.
+// serveHost is publishFeed for a protocol that has a stream key.
 func (s *Server) serveHost(ctx context.Context, streamKey string, host hostConnection, endHandshake func()) {
 	feed, token, err := parseStreamKey(streamKey)
-	logger := s.options.Logger.With("show", feed.show, "standby", feed.isStandby)
 	if err != nil {
-		s.refuseHost(host, logger, err)
+		s.refuseHost(host, s.options.Logger, err)
 		return
 	}
+	_ = s.publishFeed(ctx, feed, publisher.Options{Token: token}, host, func(*signaling.Session) { endHandshake() }) // It has logged the error.
+}
+
+// publishFeed publishes one connection's show until either side ends it, and returns the cause. upstream has the host's
+// credentials. ffmpeg starts only after the gateway has accepted them, and onAccepted has got that session.
+func (s *Server) publishFeed(
+	ctx context.Context, feed feedID, upstream publisher.Options, host hostConnection, onAccepted func(*signaling.Session),
+) (err error) {
+	logger := s.options.Logger.With("show", feed.show, "standby", feed.isStandby)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	ctx, stop := context.WithCancelCause(ctx)
@@ -176,20 +183,14 @@ func (s *Server) serveHost(ctx context.Context, streamKey string, host hostConne
 	queues := make(renditionQueues, len(s.options.Renditions))
 	startTime := time.Now()
 	connection := &feedConnection{stop, func() time.Duration { return queues.measureSilence(startTime) }}
-	accepted := make(chan struct{})
-	tasks.Go(func() {
-		stop(publisher.Publish(ctx, publisher.Options{
-			URL:          endpointURLs[0],
-			FallbackURLs: endpointURLs[1:],
-			Token:        token,
-			Sources:      queues.listSources(),
-			OnAccepted:   sync.OnceFunc(func() { close(accepted) }),
-			Logger:       logger,
-		}))
-	})
+	accepted := make(chan signaling.Session, 1)
+	var acceptance sync.Once
+	upstream.URL, upstream.FallbackURLs, upstream.Sources, upstream.Logger = endpointURLs[0], endpointURLs[1:], queues.listSources(), logger
+	upstream.OnAccepted = func(session *signaling.Session) { acceptance.Do(func() { accepted <- *session }) }
+	tasks.Go(func() { stop(publisher.Publish(ctx, upstream)) })
 	select {
-	case <-accepted:
-		endHandshake()
+	case session := <-accepted:
+		onAccepted(&session)
 		err = s.addShow(feed, connection)
 	case <-ctx.Done():
 		err = context.Cause(ctx)
@@ -198,7 +199,7 @@ func (s *Server) serveHost(ctx context.Context, streamKey string, host hostConne
 	}
 	if err != nil {
 		s.refuseHost(host, logger, err)
-		return
+		return err
 	}
 	defer s.removeShow(feed, connection)
 
@@ -215,10 +216,11 @@ func (s *Server) serveHost(ctx context.Context, streamKey string, host hostConne
 	err = context.Cause(ctx)
 	if errors.Is(err, context.Canceled) || errors.Is(err, errReplaced) || isReplacedAtOrigin(err) {
 		logger.Info("host disconnected")
-		return
+		return err
 	}
 	s.failures.Inc()
 	logger.Warn("host disconnected", "error", err)
+	return err
 }
 
 func isReplacedAtOrigin(err error) bool {

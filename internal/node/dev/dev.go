@@ -37,6 +37,7 @@ type environment struct {
 	Options
 	cluster   *localcluster.Cluster
 	statusURL string
+	ingestURL string     // For WHIP. Empty without ffmpeg.
 	rtmpURL   string     // Empty without ffmpeg.
 	fileMutex sync.Mutex // Orders the writes of cluster.json.
 	// demo is published by this process, and live is left for the user's encoder.

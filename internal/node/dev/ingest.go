@@ -3,6 +3,7 @@ package dev
 import (
 	"context"
 	"net"
+	"net/netip"
 	"os/exec"
 	"runtime"
 	"sync"
@@ -10,7 +11,7 @@ import (
 	"github.com/liverelay/liverelay/internal/ingest/bridge"
 )
 
-// startIngest accepts RTMP on loopback if ffmpeg is on PATH.
+// startIngest accepts RTMP and WHIP on loopback if ffmpeg is on PATH.
 func (e *environment) startIngest(ctx context.Context, tasks *sync.WaitGroup) error {
 	ffmpegPath, err := exec.LookPath("ffmpeg")
 	if err != nil {
@@ -24,11 +25,25 @@ func (e *environment) startIngest(ctx context.Context, tasks *sync.WaitGroup) er
 	server := bridge.NewServer(bridge.Options{
 		GatewayURLs: []string{e.cluster.GetGatewayURL()}, FFmpegPath: ffmpegPath, MaxShowCount: runtime.NumCPU(), Logger: e.Logger,
 	})
-	tasks.Go(func() {
-		if err := server.ServeRTMP(ctx, listener); err != nil {
-			e.Logger.Error("RTMP ingest has stopped", "error", err)
-		}
-	})
+	startTask := func(serve func() error) {
+		tasks.Go(func() {
+			if err := serve(); err != nil {
+				e.Logger.Error("ingest has stopped", "error", err)
+			}
+		})
+	}
+	startTask(func() error { return server.ServeRTMP(ctx, listener) })
+	whip, err := server.ListenWHIP(netip.MustParseAddrPort("127.0.0.1:0"), nil)
+	if err != nil {
+		return err
+	}
+	startTask(func() error { return whip.ServeMedia(ctx) })
+	whipListener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	e.ingestURL = "http://" + whipListener.Addr().String()
+	startTask(func() error { return whip.ServeSignaling(ctx, whipListener) })
 	return nil
 }
 
@@ -36,5 +51,6 @@ func (e *environment) describeIngest() string {
 	if e.rtmpURL == "" {
 		return "Install ffmpeg, and start this command again."
 	}
-	return "Server:     " + e.rtmpURL + "\n  Stream key: " + e.live.name + "?token=" + e.live.publisherToken
+	return "Server:     " + e.rtmpURL + "\n  Stream key: " + e.live.name + "?token=" + e.live.publisherToken +
+		"\n  To transcode WHIP or the camera page too, use " + e.ingestURL + " in place of the gateway."
 }

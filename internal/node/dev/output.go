@@ -16,6 +16,7 @@ type ClusterFile struct {
 	AdminURL   string      `json:"admin_url"`
 	PlayerURL  string      `json:"player_url"`
 	StatusURL  string      `json:"status_url"`
+	IngestURL  string      `json:"ingest_url,omitempty"`
 	RTMPURL    string      `json:"rtmp_url,omitempty"`
 	EgressURL  string      `json:"egress_url,omitempty"`
 	Nodes      []NodeEntry `json:"nodes"`
@@ -33,7 +34,7 @@ type NodeEntry struct {
 
 func (e *environment) describeCluster() ClusterFile {
 	file := ClusterFile{
-		GatewayURL: e.cluster.GetGatewayURL(), PlayerURL: e.demo.playerURL, StatusURL: e.statusURL, RTMPURL: e.rtmpURL,
+		GatewayURL: e.cluster.GetGatewayURL(), PlayerURL: e.demo.playerURL, StatusURL: e.statusURL, RTMPURL: e.rtmpURL, IngestURL: e.ingestURL,
 		EgressURL: e.getEgressURL(), AdminURL: e.getGateway().GetAdminURL(),
 	}
 	for _, node := range e.cluster.Nodes {

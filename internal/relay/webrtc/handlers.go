@@ -10,7 +10,6 @@ import (
 	"github.com/liverelay/liverelay/internal/relay/admission"
 	"github.com/liverelay/liverelay/internal/relay/sessionlog"
 	"github.com/liverelay/liverelay/internal/relay/shard"
-	"github.com/liverelay/liverelay/internal/webrtc/peer"
 	"github.com/liverelay/liverelay/internal/webrtc/signaling"
 )
 
@@ -74,7 +73,7 @@ func (s *Server) createSession(
 	}
 	shards := s.group.Shards()
 	owner := shards[s.creationCount.Add(1)%uint32(len(shards))]
-	local := generateSessionCredentials(signaling.GenerateSessionKey())
+	local := signaling.GenerateSessionCredentials(signaling.GenerateSessionKey())
 	return shard.Call(ctx, owner, func(now time.Time) (signaling.SessionState, error) {
 		if ctx.Err() != nil {
 			return signaling.SessionState{}, ctx.Err()
@@ -100,10 +99,9 @@ func (s *Server) updateSession(
 		if session.passJoin != nil {
 			return signaling.SessionState{}, errPinnedPath
 		}
-		if request.ETag != "" && request.ETag != signaling.FormatETag(session.local) {
+		if isRestart, isStale := request.CheckRestart(session.local, session.remote); isStale {
 			return signaling.SessionState{}, errStaleETag
-		}
-		if request.Credentials == (peer.Credentials{}) || request.Credentials == session.remote {
+		} else if !isRestart {
 			return signaling.SessionState{}, nil
 		}
 		session.restartICE(now, request.Credentials)

@@ -143,15 +143,8 @@ func (s *session) setLimits(limits rtpmedia.RenditionLimits) {
 	}
 }
 
-// generateSessionCredentials returns new ICE credentials whose ufrag starts with key.
-func generateSessionCredentials(key string) peer.Credentials {
-	credentials := peer.GenerateCredentials()
-	credentials.Ufrag = key + credentials.Ufrag
-	return credentials
-}
-
 func (s *session) restartICE(now time.Time, remote peer.Credentials) {
-	s.local = generateSessionCredentials(s.key)
+	s.local = signaling.GenerateSessionCredentials(s.key)
 	s.remote = remote
 	s.transport.RestartICE(now, s.local, s.remote)
 	s.RequestPoll()

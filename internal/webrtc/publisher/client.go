@@ -16,7 +16,6 @@ import (
 	"github.com/liverelay/liverelay/internal/media"
 	"github.com/liverelay/liverelay/internal/media/cue"
 	"github.com/liverelay/liverelay/internal/media/source"
-	"github.com/liverelay/liverelay/internal/shows"
 	"github.com/liverelay/liverelay/internal/transport"
 	"github.com/liverelay/liverelay/internal/transport/udpio"
 	"github.com/liverelay/liverelay/internal/webrtc/peer"
@@ -81,7 +80,9 @@ type Options struct {
 	// Only a Publisher uses the remaining options. All may be nil.
 
 	// OnAccepted is called whenever the server has accepted an offer.
-	OnAccepted func()
+	OnAccepted func(*signaling.Session)
+	// Admission and Reconnect are those of a signaling.Session that another Publisher had for the same host.
+	Admission, Reconnect string
 	// OnLive is called when a connection starts to send, and OnRetry with the error before each further attempt.
 	OnLive  func()
 	OnRetry func(error)
@@ -89,8 +90,8 @@ type Options struct {
 	OnPoll func(*Client)
 	// OnCue receives each cue once, on a goroutine of its own, with the relay's time.
 	OnCue func(message cue.Message, relayTime time.Time)
-	// OnGuests receives the fields of each signaling.CueList, on the goroutine of OnCue.
-	OnGuests func(parent string, guests []shows.Guest)
+	// OnCueList receives each answer to a poll for cues, on the goroutine of OnCue.
+	OnCueList func(signaling.CueList)
 	// IsInConversation, unless it is nil, reports whether another participant listens. The audio is then sent twice.
 	IsInConversation func() bool
 	// RefreshToken replaces a token that a gateway has refused as expired.

@@ -28,7 +28,7 @@ func (p *Publisher) runConnection(ctx context.Context, options Options) (client 
 	}
 	options.Logger.Info("WHIP session created", "origin", client.session.PeerConfig.RemoteCandidates[0].Remote, "region", client.session.Region)
 	if options.OnAccepted != nil {
-		options.OnAccepted()
+		options.OnAccepted(client.session)
 	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
@@ -36,7 +36,7 @@ func (p *Publisher) runConnection(ctx context.Context, options Options) (client 
 	defer cancel()
 	tasks.Go(func() { keepAdmissionValid(ctx, client.session, options.listURLs(), options.Logger) })
 	pathChanges := make(chan struct{}, 1)
-	if options.OnCue != nil || options.OnGuests != nil {
+	if options.OnCue != nil || options.OnCueList != nil {
 		tasks.Go(func() { p.pollCues(ctx, client.session, pathChanges) })
 	}
 	err = p.driveClient(ctx, client, pathChanges)

@@ -28,8 +28,8 @@ func (p *Publisher) pollCues(ctx context.Context, session *signaling.Session, pa
 		list, err := session.WaitForCues(requestCtx, sessionURLs[urlIndex], nextIndex)
 		if err == nil {
 			nextIndex = list.NextIndex
-			if p.fireCues(list); p.options.OnGuests != nil {
-				p.options.OnGuests(list.Parent, list.Guests)
+			if p.fireCues(list); p.options.OnCueList != nil {
+				p.options.OnCueList(list)
 			}
 		} else if requestCtx.Err() == nil {
 			if urlIndex = (urlIndex + 1) % len(sessionURLs); urlIndex == 0 {

@@ -77,7 +77,7 @@ func (p *Publisher) Run(ctx context.Context) error {
 	var deletions sync.WaitGroup
 	defer deletions.Wait()
 	var handshakeErr error
-	var earlier Reconnection
+	earlier := Reconnection{admission: options.Admission, value: options.Reconnect}
 	for hasPublished := false; ; {
 		startTime := time.Now()
 		client, err := p.runConnection(ctx, earlier.PrepareOptions(*options))

@@ -25,6 +25,13 @@ const SessionKeySize = 16
 // GenerateSessionKey returns a random session key.
 func GenerateSessionKey() string { return rand.Text()[:SessionKeySize] }
 
+// GenerateSessionCredentials returns new ICE credentials whose ufrag starts with key.
+func GenerateSessionCredentials(key string) peer.Credentials {
+	credentials := peer.GenerateCredentials()
+	credentials.Ufrag = key + credentials.Ufrag
+	return credentials
+}
+
 // CreateSessionRequest starts a session whose token the gateway has verified. Its response is a SessionState.
 type CreateSessionRequest struct {
 	Protocol Protocol
@@ -74,6 +81,13 @@ type UpdateSessionRequest struct {
 	ETag string
 	// Credentials restart ICE, unless they are zero or the client's current ones.
 	Credentials peer.Credentials
+}
+
+// CheckRestart reports whether the request restarts a session that has these credentials. isStale means that its ETag
+// is of an earlier ICE session.
+func (r UpdateSessionRequest) CheckRestart(local, remote peer.Credentials) (isRestart, isStale bool) {
+	isStale = r.ETag != "" && r.ETag != FormatETag(local)
+	return !isStale && r.Credentials != (peer.Credentials{}) && r.Credentials != remote, isStale
 }
 
 // PlaybackReport is a WHEP player's totals for one session. The relay does not trust them.
