@@ -27,6 +27,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [relay-architecture](relay-architecture.md): frames instead of packets, and the relay's other early choices
 - [relay-packages](relay-packages.md): splitting the relay package, and its cost
 - [rtmp-and-srt](rtmp-and-srt.md): the ingest server
+- [whip-ingest](whip-ingest.md): a ladder for a WHIP host with one heavy rendition
 - [ingest-pictures](ingest-pictures.md): BT.709, HDR and square pixels with any ffmpeg
 - [rtmp-deviations](rtmp-deviations.md): other codecs, and what real encoders get wrong
 - [codecs](codecs.md): High profile, HEVC and AV1 against Baseline, and who decodes what
