@@ -135,6 +135,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [wake-interval](wake-interval.md): which streams allow fewer wake-ups, and what late timers do to rate control
 - [wake-grid](wake-grid.md): one wake-up for all sockets, and `GOMAXPROCS` that follows the load
 - [send-path](send-path.md): io_uring, zero-copy and AF_XDP against `sendmmsg`
+- [cost-floor](cost-floor.md): the profile and the floor of a viewer, a marketplace, a join and a resume; why padded batches remain beside bundles
 - [join-cost](join-cost.md): joins, resumes and refusals, and the distance to their rooflines
 - [resume-cost](resume-cost.md): a resume's gossip and allocation
 - [store-cost](store-cost.md): the same for the ticket store

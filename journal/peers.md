@@ -18,7 +18,8 @@ A study of 909628e had the same cases, on the same type of machine at another ti
 | Live delay | 0.61, 0.23 | 0.60, 0.22 |
 | First frame p50 at 25 joins/s | 4.0, 16 | 4.2, 17 |
 
-**The fixed memory has grown.** With one show and WHEP, the six processes peak at 287 MiB instead of 229, while SRS has 67 in both. An idle store took 43 MiB in a trial run. We have not traced the cause.
+**The fixed memory has grown.** With one show and WHEP, the six processes peak at 287 MiB instead of 229, while SRS has 67 in both. The cause is the executable, which grew from 43 to 63 MB, and which that sum counts six times.
+Its resident pages went from 21 to 23 MiB in each process to 33 or 34, and all processes share them. With 450 SDK viewers, their proportional set sizes sum to 113 MiB instead of 104, in one run each.
 A further small show costs the relay and the origin about 3.5 MiB instead of 7.4, and SRS 2.5. With 25 viewers, the stores' and the gateway's CPU time makes liverelay more expensive than SRS.
 
 ## What was unfair to the peers

@@ -37,7 +37,7 @@ forwarding.md has the gain in viewers per core.
 
 ## Without AVX-512
 On an AMD EPYC of family 25 (Zen 3), the standard library took 25% of a full relay's time with `--gro`. That processor has VAES in 256-bit
-registers. A second routine uses them for whole groups of 128 bytes, and Go code handles the rest, because AVX2 has no byte masks.
+registers. A second routine uses them for whole groups of 128 bytes. AVX2 has no byte masks, so Go code handled the rest at first; it has [since moved into that routine](cost-floor.md#the-last-changes).
 
 | | Standard library | 256-bit VAES |
 |---|---|---|
