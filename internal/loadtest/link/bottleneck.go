@@ -11,6 +11,8 @@ type Bottleneck struct {
 	bytesPerSecond float64
 	// maxQueueTime is the time in which a full queue drains.
 	maxQueueTime time.Duration
+	// countsPackets gives each packet a size of 1.
+	countsPackets bool
 
 	mutex                      sync.Mutex
 	lastArrivalTime, busyUntil time.Time
@@ -27,6 +29,11 @@ func NewBottleneck(origin time.Time, kbps float64, bufferBytes int) *Bottleneck 
 	return b
 }
 
+// NewPacketBottleneck is NewBottleneck for a limit of packets a second, whatever their sizes.
+func NewPacketBottleneck(origin time.Time, packetRate float64, maxQueueTime time.Duration) *Bottleneck {
+	return &Bottleneck{origin: origin, bytesPerSecond: packetRate, maxQueueTime: maxQueueTime, countsPackets: true}
+}
+
 func (b *Bottleneck) getTransmitTime(size int) time.Duration {
 	return time.Duration(float64(size) / b.bytesPerSecond * float64(time.Second))
 }
@@ -34,6 +41,9 @@ func (b *Bottleneck) getTransmitTime(size int) time.Duration {
 // SchedulePacket offers an IP packet of size bytes. It returns when the packet has left the queue, or false if
 // the queue is full.
 func (b *Bottleneck) SchedulePacket(now time.Time, size int) (departureTime time.Time, isAccepted bool) {
+	if b.countsPackets {
+		size = 1
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if offset := now.Sub(b.origin); offset >= 0 {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/liverelay/liverelay/internal/native/chunk"
 	"github.com/liverelay/liverelay/internal/transport"
-	"github.com/liverelay/liverelay/internal/transport/udpio"
 )
 
 // One GSO send takes datagrams of one size, of which only the last may be shorter. See journal/deep-overload.md.
@@ -43,49 +42,6 @@ func (s *Sender) sendPadded(
 func (s *Sender) padFully(payload []byte) []byte {
 	s.degradation.paddingByteCount += uint64(maxPayloadSize - len(payload))
 	return append(payload, zeroPayload[len(payload):]...)
-}
-
-// canSharePacket reports whether all that is due of t is its only data shard.
-func (t *transfer) canSharePacket() bool {
-	return t.payloadType == chunk.TypeChunk && t.dataCount == 1 && t.dueCount == 1 && !t.used.Contains(0)
-}
-
-// sendAudioPacket sends t, which has firstID, and the due audio frames that follow it in one packet. isBeforeHint says
-// that a hint will follow the audio.
-func (s *Sender) sendAudioPacket(
-	now time.Duration, writer transport.PacketWriter, t *transfer, firstID uint16, isBeforeHint bool,
-) {
-	buffer := payloadPool.Get().(*[maxPayloadSize]byte)
-	defer payloadPool.Put(buffer)
-	payload, sizeLimit := buffer[:0], min(s.getByteLimit(writer), udpio.MaxDatagramSize)
-	if s.mtu.isBlackHole() {
-		sizeLimit = max(min(sizeLimit, udpio.SafeDatagramSize), int(t.datagramSize))
-	}
-	packet := sentPacket{sendTime: now, transferID: firstID, kind: kindAudio}
-	for id := firstID; t != nil && t.canSharePacket(); t, id = s.findDueTransfer(now, kindAudio) {
-		if id != firstID+uint16(packet.transferCount) || len(payload)+int(t.datagramSize) > sizeLimit {
-			break
-		}
-		index, _ := s.takeShards(now, t, 1)
-		payload = append(payload, t.getChunk(index)...)
-		packet.transferCount++
-	}
-	payload, uncopiedID, hasAllCopies := s.appendAudioCopies(now, payload, firstID-1, sizeLimit)
-	needsCopy := s.shouldCopyAudioPacket() || s.shouldCopyFirstAudio()
-	if s.isFullyPadded && (t != nil || isBeforeHint || needsCopy) {
-		payload = s.padFully(payload)
-	}
-	packet.size = uint16(chunk.PacketOverhead + len(payload))
-	header := s.buildHeader(now, chunk.TypeChunk)
-	s.recordPacket(writer.WriteRTP(header, payload), packet)
-	if !hasAllCopies {
-		s.sendAudioCopies(now, writer, uncopiedID)
-	}
-	if needsCopy && int(packet.size) <= s.getByteLimit(writer) {
-		s.statistics.ParityPacketCount++
-		s.degradation.paddingByteCount += uint64(packet.size)
-		s.recordPacket(writer.WriteRTP(header, payload), sentPacket{sendTime: now, size: packet.size})
-	}
 }
 
 // shouldCopyAudioPacket reports whether a large batch leaves a lossy path too little time to repair its audio.
