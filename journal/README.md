@@ -48,6 +48,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [full-uplink](full-uplink.md): capping a relay's total rate when its own link overflows
 - [sharing](sharing.md): fair shares of a cell, and beside TCP, on any seed
 - [send-batching](send-batching.md): fewer sends per viewer
+- [audio-packets](audio-packets.md): why thin shows kept a packet-limited network overloaded
 - [bundles](bundles.md): several frames as one unit, larger datagrams and large bursts
 - [srtp](srtp.md): an SRTP sender that owns its indexes
 - [vector-aes-gcm](vector-aes-gcm.md): AES-GCM with VAES
