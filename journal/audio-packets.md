@@ -20,6 +20,13 @@ Only a frame without parity could share a packet, which made 50 more, and repair
 
 So the network recovers with 1.6 times the packets that the viewers need, instead of 3.2 times.
 
+A relay that finds its network late also sends [large batches](../docs/overload.md#large-batches). They lower the need to 18 packets, but did not end the overload by themselves, because each parity shard still had its packet:
+
+| With large batches throughout | 35 | 45 | 50 | 60 | 80 | 100 |
+|---|---|---|---|---|---|---|
+| Before | 187; 49 | 168; 38 | 165; 33 | 137; 19 | 18; 0 | 18; 0 |
+| **Now** | 42; 11 | 18; 0 | 18; 0 | 18; 0 | 18; 0 | 18; 0 |
+
 ## What it costs
 Where the loss is not the sender's own, one lost packet now takes several frames. These are 30 simulated viewers each, with packets a second, and ms of damaged audio a minute.
 

@@ -4,8 +4,6 @@
 Four goals against 0.3.1 are missed: the viewers per core of [one show](bundles.md) and of [a marketplace](show-cost.md), [joins](join-cost.md) per core, and the cost of [a resume](resume-cost.md).
 This entry measures what is left, under the condition that viewers get no longer pauses, no more bytes and no later frames. [`experiments/cost`](../experiments/cost/README.md) has the method.
 
-RESULTS
-
 ## The last changes
 None changes a byte that a viewer gets. Each figure is a median of three or more alternating runs.
 
