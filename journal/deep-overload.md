@@ -175,6 +175,18 @@ On the test's own seed, 8 runs before had a median of 13.9%, and 30 runs afterwa
 | **With them** | 0.44 to 0.50 | 9.3, 8.4, 12.2 | 6.6, 7.1, 7.4 | 93, 114, 152 | 969, 1,015, 947 |
 | Not kept: also no suspension for a lasting lateness below 360 ms | 0.45 to 0.48 | 9.8, 10.3, 12.1 | 7.2, 7.1, 10.2 | 87, 129, 76 | 1,005, 981, 996 |
 
+The whole file then ran on a busier machine. Both runs of 77dfa5ca passed every required limit.
+
+| Seed | Build | Steal, % | Impaired, % | With simulcast, % | Damaged sound, ms/min | Video, kbit/s | Impaired from second 42, % |
+|---|---|---|---|---|---|---|---|
+| 3302 | 909628e, invalid | 81 | 16.9 | 5.4 | 257 | 846 | 11.6 |
+| | 77dfa5ca | 34 | **17.5** | 9.7 | 177 | 900 | 0.15 |
+| 3303 | 909628e | 9.8 | 12.7 | 8.8 | 203 | 979 | 0.40 |
+| | 77dfa5ca | 5.2 | **17.4** | 11.6 | 148 | 890 | 0.28 |
+
+**So the scenario is still worse than with 909628e,** by 0.2 to 4.7 points in the four valid pairs. In one trace, the lowest renditions exceeded the capacity by 7%, so some video stayed suspended
+throughout. No tuning removes that: an overloaded relay needs a cheaper way to send. We did not compare the builds at an equal quota in cores.
+
 With the quota's measurement alone, two runs had 9.9 and 17.4%, at 4 and 33% steal time. Their onset had 65 to 80% of the impaired seconds: a suspended viewer waits for its show's next keyframe.
 Not built: changing to a lower rendition inside a GOP, by sending that GOP for decoding only.
 

@@ -81,6 +81,17 @@ All but the first row also end a pause's excuse as soon as the backlog grows. No
 | 3202 | 12 | 0.47 | 0 | 472 |
 | 3203 | 9.0 | 0.35 | 0 | 464 |
 
+`gray-failures.toml` at `cores32`, with seed 3301 and 0.06% steal time. Both builds pass.
+
+| | 909628e | 77dfa5ca |
+|---|---|---|
+| Impaired seconds with a slow relay, % | 0.34 | 0.29 |
+| With slow roots | 3.7 | 0.13 |
+| With a lossy root | 0.34 | 0.17 |
+| With a lossy backbone | 0.41 | 0.24 |
+| Resumes per viewer-minute beside the slow relay | 0.40 | 0.39 |
+| First frame p99, ms | 464 | 460 |
+
 ## Hedges
 | Decision | Reason |
 |---|---|
