@@ -16,6 +16,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [stopped-feed](stopped-feed.md): leaving an isolated relay before the buffer is empty
 - [sdk-stalls](sdk-stalls.md): states in which the SDK looked healthy and played nothing
 - [conditional-resume](conditional-resume.md): a probe and a resume in one round trip, and hedges that share a ticket
+- [herd-backlog](herd-backlog.md): who notices a crash, a metered backlog, and a short queue on slow links
 - [recovery-timing](recovery-timing.md): waiting for a silent relay, or resuming at once, by the buffer
 - [trailing-feeds](trailing-feeds.md): resuming at a relay that is behind the viewer
 - [address-proofs](address-proofs.md): a credit for an unvalidated path

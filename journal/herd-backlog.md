@@ -53,6 +53,18 @@ the fault 19 to 21 s after the join, audio, and 600 to 800 seeds. Their standard
 `sweep crash --show audio` has no conditional resume, so its `cell_edge` nearly always notices. Its impaired time falls from 26.7 to 17.9%.
 On `other-links`, `untuned-commute` and `untuned-sports`, `experiments/playback` differs by at most one point in who notices. The first frame, the live delay and the impaired seconds are equal.
 
+## Result
+The unchanged scenarios at `cores32`, with all changes. Every run passed. Seeds 4101 and 4102 preceded a rebase onto other work.
+
+| Notice, % (steal time, %) | Seed 4101 | 4102 | 4103 | Goal |
+|---|---|---|---|---|
+| `crash-herd` | 3.2 (3.3) | 8.1 (4.9) | 4.4 (2.3) | 10 |
+| `surge-zone` | 1.6 (3.4) | 1.3 (2.1) | 1.0 (3.0) | 2.5 |
+| Its `glitched_pct` | 1.84 | 1.70 | 1.31 | |
+
+Without the changes, `surge-zone` cut to 31 s had 1.2% at seed 4001, so its spread is as large as the gain. `experience` had 0.9% at seed 4103, with a first frame p99 of 455 ms and 0.145% impaired seconds.
+One pair of `auction` at seed 4104 had 4.3% against 5.3 before, and 0.455% impaired seconds against 0.418.
+
 ## Wrong guesses
 - We expected slow playback to be the remedy. It gains 50 ms a second, and the queue cost more.
 - [Bundles](bundles.md#what-a-pause-costs) had been blamed for `cell_edge`, and turned off there. Those bundles held one frame each, so their parity was no better.
