@@ -63,7 +63,7 @@ The unchanged scenarios at `cores32`, with all changes. Every run passed. Seeds 
 | Its `glitched_pct` | 1.84 | 1.70 | 1.31 | |
 
 Without the changes, `surge-zone` cut to 31 s had 1.2% at seed 4001, so its spread is as large as the gain. `experience` had 0.9% at seed 4103, with a first frame p99 of 455 ms and 0.145% impaired seconds.
-One pair of `auction` at seed 4104 had 4.3% against 5.3 before, and 0.455% impaired seconds against 0.418.
+One pair of `auction` at seed 4104 had 4.3% against 5.3 before, and 0.455% impaired seconds against 0.418. In virtual time, `experiments/deadline` gives equal figures at 400 and 700 ms.
 
 ## Wrong guesses
 - We expected slow playback to be the remedy. It gains 50 ms a second, and the queue cost more.
