@@ -40,7 +40,7 @@ func encodeHeavyShow(t *testing.T, frameCount int) [][]byte {
 
 func TestMeasureWHIPIngest(t *testing.T) {
 	if !*measuresWHIPIngest {
-		t.Skip("requires -measure-whip-ingest")
+		t.Skip("a measurement that needs idle cores: select it with -measure-whip-ingest after a change of ingest (journal/whip-ingest.md)")
 	}
 	const joinTime, duration = 4 * time.Second, 24 * time.Second
 	frames := encodeHeavyShow(t, int(duration.Seconds())*30)
