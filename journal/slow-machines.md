@@ -80,6 +80,9 @@ All but the first row also end a pause's excuse as soon as the backlog grows. No
 | 3201 | 6.5 | 0.44 | 0 | 465 |
 | 3202 | 12 | 0.47 | 0 | 472 |
 | 3203 | 9.0 | 0.35 | 0 | 464 |
+| 3401, on 70d29e32 | 1.2 | 0.48 | 0 | 465 |
+| 3402, on 70d29e32 | 1.5 | 0.61 | 0 | 462 |
+| 3403, on 70d29e32 | 3.8 | 0.49 | 0 | 458 |
 
 `gray-failures.toml` at `cores32`, with seed 3301 and 0.06% steal time. Both builds pass.
 
