@@ -336,3 +336,7 @@ The questions for this cluster: do the fixes for [the collapse](fleet-collapse.m
 And what makes a cold show's first frame late at 20,000 shows? None of the three shows on one machine.
 
 A second cluster, with 15 machines for the stores, asks whether the registry and the failover hold once the voters have machines of their own.
+
+## At the end of the round, on 256 and 128 machines
+The questions for this cluster: does the target of 400,000 viewers on 1,500 relays still hold, and on how many cores? Does big-night recover from the region's loss with its fixes, on machines that can carry twice the packets?
+Half of the machines then repeat the three runs that have goals.
