@@ -116,7 +116,8 @@ func (p *Presenter) applyInput(input *bool, value bool) {
 		p.state = statePlaying
 	}
 	p.audio.setEnabled(p.state == statePlaying && !p.inputs.isMuted)
-	if p.state == previous {
+	renewsPreparation := p.state == statePrepared && input == &p.inputs.isPrepared
+	if p.state == previous && !renewsPreparation {
 		return
 	}
 	p.video.setEnabled(p.state == statePlaying) // Before Play, which delivers the held keyframe.
@@ -143,7 +144,8 @@ func (p *Presenter) SetForeground(isForeground bool) {
 	p.applyInput(&p.inputs.isForeground, isForeground)
 }
 
-// SetPrepared selects between holding the newest keyframe, for the next show of a feed, and playing.
+// SetPrepared selects between holding the newest keyframe, for the next show of a feed, and playing. After the event
+// prepare_end, SetPrepared(true) prepares again.
 func (p *Presenter) SetPrepared(isPrepared bool) { p.applyInput(&p.inputs.isPrepared, isPrepared) }
 
 // SetMuted closes or opens the speaker. The video plays on.

@@ -273,6 +273,19 @@ func TestPresenterLifecycle(t *testing.T) {
 	})
 }
 
+func TestOnlySetPreparedRenewsAPreparation(t *testing.T) {
+	runOnFakePhone(t, func(phone *fakePhone) {
+		phone.SetPrepared(true)
+		phone.SetForeground(true)
+		phone.expectCalls("prepare run")
+		phone.SetForeground(true)
+		phone.SetMuted(false)
+		phone.expectCalls("")
+		phone.SetPrepared(true)
+		phone.expectCalls("prepare")
+	})
+}
+
 func TestIdlePresenterStopsWithoutRunning(t *testing.T) {
 	runOnFakePhone(t, func(phone *fakePhone) {
 		phone.Stop()
