@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -122,8 +123,15 @@ func TestWHIPIngestAnswersLikeAGateway(t *testing.T) {
 	requireResponse(t, http.StatusBadRequest, http.MethodPost, endpointURL+"?standby=maybe", token, "")
 	requireResponse(t, http.StatusNoContent, http.MethodOptions, endpointURL, "", "")
 
+	_, err := connect(sdkShow, "invalid")
+	if refusal, _ := errors.AsType[*signaling.StatusError](err); refusal == nil || refusal.Region != localcluster.DefaultRegion {
+		t.Errorf("refusal = %#v, expected the region %s", refusal, localcluster.DefaultRegion)
+	}
 	session, err := connect(sdkShow, token)
 	requireNoError(t, err)
+	if session.Region != localcluster.DefaultRegion {
+		t.Errorf("the session's region is %q, expected %s", session.Region, localcluster.DefaultRegion)
+	}
 	_, err = connect("other", signToken(t, cluster.Cluster, "other", auth.RolePublisher))
 	requireContains(t, err, "HTTP 503", "no capacity")
 	requireNoError(t, session.RenewAdmission(newContext(t), session.URL))

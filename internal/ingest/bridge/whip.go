@@ -86,14 +86,26 @@ func (w *WHIPServer) handleOffer(ctx context.Context, writer http.ResponseWriter
 		cancel()
 		return nil
 	case err := <-host.verdict:
+		if refusal, hasStatus := errors.AsType[*signaling.StatusError](err); hasStatus {
+			setRegion(writer, refusal.Region)
+		}
 		if err != nil {
 			return convertRefusal(err)
 		}
 	}
+	setRegion(writer, accepted.Region)
 	writer.Header().Set(signaling.AdmissionHeader, accepted.Admission)
 	writer.Header().Set(signaling.ReconnectHeader, accepted.Reconnect)
 	gateway.WriteAnswer(writer, request, host.key, offer, w.describeTransport(host.firstCredentials))
 	return nil
+}
+
+// setRegion names the region of the gateway that has answered. Without it, a publisher takes a final refusal for that
+// of a proxy, and repeats the offer at its other servers.
+func setRegion(writer http.ResponseWriter, region string) {
+	if region != "" {
+		writer.Header().Set(signaling.RegionHeader, region)
+	}
 }
 
 func convertRefusal(reason error) error {
