@@ -70,6 +70,7 @@ func TestMeasureWHIPIngest(t *testing.T) {
 					},
 				})
 				requireNoError(t, err)
+				viewer.NotifyNetworkChange() // The process remembers the capacity of the previous subtest's link.
 				ctx, cancel := context.WithTimeout(t.Context(), duration)
 				defer cancel()
 				var tasks sync.WaitGroup
