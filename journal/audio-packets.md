@@ -37,6 +37,8 @@ Where the loss is not the sender's own, one lost packet now takes several frames
 | 550 ms; 25% | 133; 224 | 72; 472 |
 | 55 ms, and 455 after a change of the route; 20% | 82; 2,330 | 40; 5,674 |
 
+With real processes, 24 viewers of 100 kbit/s at 400 ms and 15% loss missed 1,295 audio frames instead of 800, and 4,299 video frames instead of 8,631.
+
 With 2 Mbit/s of video, the last row went from 2,535 to 6,913 ms for a sixth fewer packets. So both rules apply only up to 500 kbit/s of video, and that show's figures are unchanged on all twelve links that we tried.
 
 ## Not done

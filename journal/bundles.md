@@ -1,5 +1,7 @@
 # Bundles
 
+[cost-floor](cost-floor.md) has the latest figures against 0.3.1, and their profile. Those below are of their time.
+
 ## Problem
 At 909628e a steady viewer with audio cost 25 sends and 255 datagrams a second, and 1.06 times the stream's bytes. No part of its CPU time exceeded 16%, but most parts
 grew with the sends, the polls or the frames. One GSO send needs datagrams of one size, and each frame's chunks have their own, so longer batches needed more padding.

@@ -4,6 +4,52 @@
 Four goals against 0.3.1 are missed: the viewers per core of [one show](bundles.md) and of [a marketplace](show-cost.md), [joins](join-cost.md) per core, and the cost of [a resume](resume-cost.md).
 This entry measures what is left, under the condition that viewers get no longer pauses, no more bytes and no later frames. [`experiments/cost`](../experiments/cost/README.md) has the method.
 
+## Results
+6bc2e65c against 909628e on an idle 32-vCPU AMD EPYC (Zen 3), with `--gro` and seeds 5101 to 5103. All runs were valid. Steal time was under 0.8% in the first two, and up to 3.2% in the third.
+
+| | 0.3.1 | Now | Ratio | Goal |
+|---|---|---|---|---|
+| One show, µs per viewer-second | 504, 479, 524 | 380, 348, 387 | **1.33, 1.38, 1.35** times the viewers | 1.6 |
+| Marketplace, viewers per core | 610, 626, 576 | 877, 897, 824 | **1.44, 1.43, 1.43** | 2 |
+| Joins a second | 2,448, 2,500, 2,512 | 3,199, 3,235, 3,119 | **1.31, 1.29, 1.24** | 1.5 |
+| A resume, µs | 1,178, 1,041, 1,207 | 937, 975, 1,084 | **0.80, 0.94, 0.90** | 0.65 |
+| The survivors' CPU-seconds in the 4 s from that crash | 2.15, 1.94, 2.25 | 1.65, 1.57, 1.78 | 0.77, 0.81, 0.79 | |
+| One show's egress | 1.079, 1.077, 1.077 | 1.046, 1.044, 1.043 | | 1.05 |
+| Its live delay p50, ms | 864, 859, 879 | 898, 892, 913 | | 50 more at most |
+| Its impaired seconds, % | 0.08, 0.05, 0.05 | 0.06, 0.06, 0.06 | | No more |
+
+The new relay served nearly all of the 3,200 joins offered, at 0.98, 0.94 and 0.99 cores, so that row is a lower bound. By CPU time, its ratios are 1.33, 1.38 and 1.25.
+The third marketplace run missed an advisory limit: 5.9% reconnected when the backbone degraded, against 5.
+
+## What stands in the way
+`perf` samples on the same type of machine, one run each at 12 to 44% steal time, so trust the shares more than the times. The build had all of the last changes but the third.
+A second set of profiles is discarded: a fault of the script put its four loads on the same cores.
+
+| µs | A viewer-second of one show | The same in a marketplace, with origins | A join | A resume |
+|---|---|---|---|---|
+| The kernel's copying of bytes | 50 | 52 | 18 | 31 |
+| Its work for each send | 72 | 108 | 53 | 149 |
+| Loopback's delivery, in place of a driver | 50 | 96 | 44 | 107 |
+| Its receives | 15 | 106 | 27 | 74 |
+| AES-GCM | 79 | 119 | 32 | 11 |
+| X25519 and signatures | 0 | 10 | 88 | 84 |
+| **The floor: those rows** | **266, 60%** | **491, 36%** | **262, 56%** | **456, 43%** |
+| Pacing, parity and prefetching | 99 | 168 | 48 | 186 |
+| Feedback | 24 | 33 | 5 | 4 |
+| The rest of handshakes, checks and tickets | 5 | 31 | 100 | 109 |
+| Timers and maintenance | 18 | 63 | 17 | 53 |
+| Wake-ups and interrupts | 13 | 165 | 5 | 114 |
+| Allocation and collection | 3 | 107 | 18 | 48 |
+| Links, caches and ingest | 4 | 215 | 1 | 7 |
+| Gossip, stores and RPC | 10 | 83 | 2 | 92 |
+| Other, with huge pages | 3 | 23 | 7 | -19 |
+| **Total** | **446** | **1,380** | **465** | **1,050** |
+| The median ratio above, if only the floor remained | 2.3 | 4.0 | 2.3 | 0.39 |
+| By how much all other rows must fall for the goal | 39% | 44% | 32% | 49% |
+
+So the floor forbids no goal. But in the first three columns, no function outside it has over 2.5% of the total, and the options below add up to under a tenth.
+The floor itself falls only with fewer sends, which viewers [pay for](bundles.md#what-a-pause-costs), [also in a resume](resume-cost.md#fewer-sends). A resume's column is a difference of two windows, and its rows vary by 50 µs between runs.
+
 ## The last changes
 None changes a byte that a viewer gets. Each figure is a median of three or more alternating runs.
 
@@ -11,7 +57,7 @@ None changes a byte that a viewer gets. Each figure is a median of three or more
 |---|---|---|---|
 | AVX2 seals a packet in one call, without padded copies | `SealForManyViewersWithAVX2` on the EPYC, ns | 295 | 260 |
 | Karatsuba's three products instead of four | The same | 260 | 259 |
-| AES alternates with the hash | The same on a Xeon with AVX-512 switched off | 316 | 256 |
+| AES alternates with the hash | The same, in a later set of runs | 251 | 215 |
 | A key's powers come from one assembly loop | `SealOnce` with the first change, on the EPYC and on the Xeon with AVX-512 | 526; 774 | 263; 523 |
 | A bundle's parity in whole vectors | `BundleParity` on the EPYC | 2,652 | 2,273 |
 | SRTP keys are derived without allocation | Not timed alone. The allocations were 1.5 µs of a join. | | |

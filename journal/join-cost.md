@@ -1,5 +1,7 @@
 # The cost of a join
 
+[cost-floor](cost-floor.md) has the latest figures against 0.3.1, and their profile. Those below are of their time.
+
 ## Problem
 A core does about 4,500 handshakes a second in the benchmark, and about 1,650 joins a second in a real relay. This entry accounts for the
 distance from the public-key roofline to the first figure, and from the first to the second.

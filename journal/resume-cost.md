@@ -1,5 +1,7 @@
 # The cost of a resume
 
+[cost-floor](cost-floor.md) has the latest figures against 0.3.1, and their profile. Those below are of their time.
+
 ## Problem
 In a herd, a resume cost a relay of 0.2.0 about 1.0 ms without its media: 66 µs of X25519, 358 for the rest of the handshake, 286 of gossip, 216 of garbage
 collection and 80 in the store client. It allocated over 100 kB. The goal was 0.3 ms.

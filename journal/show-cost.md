@@ -1,5 +1,7 @@
 # The CPU cost of a show
 
+[cost-floor](cost-floor.md) has the latest figures against 0.3.1, and their profile. Those below are of their time.
+
 ## Problem
 At scale `shows1000` of `scenarios/cost.toml`, a 2 Mbit/s show costs about 5 ms of CPU time a second at its origin, and 4 ms at a relay that
 pulls it. The origin's profile had 13% in `mallocgc`, of which 10% was `growslice` in `frameAssembler`, and 5% in forwarding host datagrams to

@@ -36,7 +36,8 @@ if [ "$mode" = profile ]; then
 	for build in "${builds[@]}"; do
 		group=0
 		for load in steady-audio marketplace-short join-cost resume-cost; do
-			measure_load $((group++)) "$build" "$load" --perf &
+			measure_load "$group" "$build" "$load" --perf &
+			group=$((group + 1))
 		done
 		wait
 	done
