@@ -123,7 +123,7 @@ Each entry records one decision: the problem, the options and what failed. Its f
 - [store-simulation](store-simulation.md): showing that the store's simulation can fail
 - [fleet-simulation](fleet-simulation.md): two regions with CPU costs, the collapse and the return to normal
 - [session-simulation](session-simulation.md): relays, viewers and the store in one simulation
-- [promise-check](promise-check.md): an independent check of P1 to P7
+- [promise-check](promise-check.md): an independent check of the promises under faults, and [the earlier ones](earlier-promise-checks.md)
 - [review](review.md): an independent reading of the changes after 0.2.0
 - [separate-machines](separate-machines.md): questions that one machine cannot answer
 - [multi-host](multi-host.md): one scenario on many hosts, and an audit without a shared clock

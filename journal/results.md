@@ -139,7 +139,7 @@ wasted egress. The metric is unchanged, and its p99 no longer shows how soon a s
 |---|---|---|
 | ba51292 | Session simulation, 100,000 seeds | Pass, in 142 s on 32 cores |
 | ba51292's store code | Store simulation, 100,000 seeds | Pass |
-| 943dbf5 | The independent recording and check of [promise-check](promise-check.md) | No violation |
+| 943dbf5 | The independent recording and check of [promise-check](earlier-promise-checks.md) | No violation |
 | 943dbf5 | showtime, `cores32`, with both flags, alternating | Seed 1: invalid (lag 116 ms), 119 and 870 ms. 0.1.0: pass, 183 and 700 ms. Seed 2: invalid (lag 2 s), with a clean audit. We stopped the series. |
 | e4fd8b6 | join-storm, `cores8`, no flags, on an idle 8-core machine | Invalid (lag 1.8 s) |
 | e4fd8b6 | operations.toml with only its rolling restart. The nodes started as 0.1.0, and restarted as today's binary. | Pass with 521 viewers: no full handshake, and a longest recovery of 15 ms |

@@ -33,7 +33,7 @@ promise, before or after these fixes. All three bugs were found by reading the c
 | A viewer that spent its 8 tickets on abandoned resumes got the same window at every refresh. | The Update names the next epoch. Without the viewer's refill, 2 of 1,000 seeds end with no ticket. |
 | A restart replayed from the viewer's address started up to 2 s of media each time. | Copies are dropped once the restart's check has arrived. |
 
-The [promise check](promise-check.md) later fixed a fourth: a replayed check kept its connection and slot.
+The [promise check](earlier-promise-checks.md) later fixed a fourth: a replayed check kept its connection and slot.
 
 ## 100,000 seeds
 Seeds 1 to 100,000 had 30 failures at the commit "Moderate wake-ups through a one-shot epoll instance". None broke P1 to P7.

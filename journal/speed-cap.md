@@ -2,7 +2,7 @@
 
 ## Problem
 Half of a join's first 6 s played 9.5% off speed, just inside the metric's 10%. On weak links a joiner stayed up to 2 s behind for 18 s, and two
-tests had been eased to allow that ([promise check](promise-check.md#changed-tests)). Under a rule of 5.5%, 0.2.0 settles in 4,945 / 13,131 ms.
+tests had been eased to allow that ([promise check](earlier-promise-checks.md#changed-tests)). Under a rule of 5.5%, 0.2.0 settles in 4,945 / 13,131 ms.
 
 Figures are from `experiments/playback` in virtual time, on experience.toml's links, unless they name a scenario. Pairs are p50 / p95 in ms.
 
