@@ -340,3 +340,5 @@ A second cluster, with 15 machines for the stores, asks whether the registry and
 ## At the end of the round, on 256 and 128 machines
 The questions for this cluster: does the target of 400,000 viewers on 1,500 relays still hold, and on how many cores? Does big-night recover from the region's loss with its fixes, on machines that can carry twice the packets?
 Half of the machines then repeat the three runs that have goals.
+
+A last cluster of 128 machines asks whether surge-zone still falls back to full handshakes once a call may wait for a working store.

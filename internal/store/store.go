@@ -16,7 +16,7 @@ import (
 // ReplicaCount is the number of replicas in a region. Any two form a quorum.
 const ReplicaCount = 3
 
-// DefaultTimeout is the deadline of a call.
+// DefaultTimeout is the deadline of a call, unless two replicas are still answering earlier ones.
 const DefaultTimeout = 250 * time.Millisecond
 
 var (

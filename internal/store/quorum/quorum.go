@@ -14,6 +14,9 @@ import (
 const (
 	// issueBatchDelay is how long an issue waits for other calls. Issues are off the critical path.
 	issueBatchDelay = 10 * time.Millisecond
+	// A call behind a queue that two replicas are working off waits for up to maxTimeoutFactor timeouts. Its failure
+	// would cost a full handshake, and another call. See journal/crash-herd.md.
+	maxTimeoutFactor = 3
 )
 
 type vote struct {
@@ -41,10 +44,11 @@ func (c *Completion) RunCallback() {
 type pendingCall struct {
 	protocol.Call
 	completion Completion
-	deadline   time.Time
-	votes      [store.ReplicaCount]vote
-	isRepeated [store.ReplicaCount]bool
-	isComplete bool
+	// deadline can grow to maxDeadline.
+	deadline, maxDeadline time.Time
+	votes                 [store.ReplicaCount]vote
+	isRepeated            [store.ReplicaCount]bool
+	isComplete            bool
 }
 
 // Quorum is the state machine of the client. It sends each call to all replicas, and completes it
@@ -54,14 +58,16 @@ type Quorum struct {
 	drawRandom    func() uint64
 	sendToReplica func(replicaIndex int, message []byte) // Must not retain message.
 
-	// ring holds the calls with IDs in [firstID, nextID), which is also their deadline order.
+	// ring holds the calls with IDs in [firstID, nextID), which is also the order of their expiry.
 	ring            []pendingCall
 	firstID, nextID uint64
 	batches         [store.ReplicaCount][]byte
 	flushTime       time.Time // Zero while the batches are empty.
 	isUnreachable   [store.ReplicaCount]bool
-	Completions     []Completion
-	counters        ClientCounters
+	// answerTimes has when each replica last answered a call that was still pending.
+	answerTimes [store.ReplicaCount]time.Time
+	Completions []Completion
+	counters    ClientCounters
 }
 
 func New(timeout time.Duration, drawRandom func() uint64, sendToReplica func(int, []byte)) *Quorum {
@@ -92,7 +98,7 @@ func (q *Quorum) startCall(now time.Time, call protocol.Call, done Completion, b
 	call.ID = q.nextID
 	q.nextID++
 	pending := q.getCall(call.ID)
-	*pending = pendingCall{Call: call, completion: done, deadline: now.Add(q.timeout)}
+	*pending = pendingCall{Call: call, completion: done, deadline: now.Add(q.timeout), maxDeadline: now.Add(maxTimeoutFactor * q.timeout)}
 	for replicaIndex := range store.ReplicaCount {
 		q.enqueueCall(replicaIndex, pending, now.Add(batchDelay))
 	}
@@ -147,6 +153,7 @@ func (q *Quorum) HandleResults(now time.Time, replicaIndex int, message []byte) 
 		id := binary.BigEndian.Uint64(result)
 		if pending := q.getCall(id); id >= q.firstID && id < q.nextID && !pending.isComplete {
 			pending.votes[replicaIndex] = vote{protocol.Verdict(result[8]), state.Generation, state.Incarnations}
+			q.answerTimes[replicaIndex] = now
 			q.countVotes(now, pending)
 		}
 	}
@@ -224,8 +231,26 @@ func (q *Quorum) HandleTimeout(now time.Time) {
 		}
 	}
 	for q.firstID < q.nextID && !q.getCall(q.firstID).deadline.After(now) {
-		q.completeCall(q.getCall(q.firstID), 0, store.ErrNoQuorum)
+		oldest := q.getCall(q.firstID)
+		if oldest.deadline = q.computeProgressDeadline(oldest); !oldest.deadline.After(now) {
+			q.completeCall(oldest, 0, store.ErrNoQuorum)
+		}
 	}
+}
+
+// computeProgressDeadline returns until when two replicas have granted the call, or have answered another within the timeout.
+func (q *Quorum) computeProgressDeadline(pending *pendingCall) time.Time {
+	var deadlines [store.ReplicaCount]time.Time
+	for replicaIndex, vote := range pending.votes {
+		switch {
+		case vote.verdict.IsGrant():
+			deadlines[replicaIndex] = pending.maxDeadline
+		case vote.verdict == protocol.VerdictPending:
+			deadlines[replicaIndex] = q.answerTimes[replicaIndex].Add(q.timeout)
+		}
+	}
+	slices.SortFunc(deadlines[:], time.Time.Compare)
+	return slices.MinFunc([]time.Time{deadlines[store.ReplicaCount-2], pending.maxDeadline}, time.Time.Compare)
 }
 
 // ExtendDeadlines excludes a pause of the caller from the pending calls' timeouts, because their results may be

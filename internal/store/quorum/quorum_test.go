@@ -45,6 +45,48 @@ func TestPendingCallsAreBoundedAndEachCompletesOnce(t *testing.T) {
 	}
 }
 
+// Replica 0 is silent, replica 1 grants all calls at once, and replica 2 grants answerCount of them, one per answerInterval.
+func TestCallWaitsOnlyForAReplicaThatWorksOffItsQueue(t *testing.T) {
+	const callCount, step = 10, 10 * time.Millisecond
+	for name, test := range map[string]struct {
+		answerInterval              time.Duration
+		answerCount, expectedGrants int
+		expectedEnd                 time.Duration
+	}{
+		"a queue of 500 ms":     {50 * time.Millisecond, callCount, callCount, 500 * time.Millisecond},
+		"a queue of 2 s":        {200 * time.Millisecond, callCount, 3, 750 * time.Millisecond},
+		"a death in the queue":  {50 * time.Millisecond, 2, 2, 350 * time.Millisecond},
+		"each answer is late":   {300 * time.Millisecond, callCount, 0, store.DefaultTimeout},
+		"the replica is silent": {step, 0, 0, store.DefaultTimeout},
+	} {
+		client := New(store.DefaultTimeout, rand.Uint64, func(int, []byte) {})
+		grant := func(elapsed time.Duration, replicaIndex, id int) {
+			reply := encodeGrant(replicaIndex, 0)
+			binary.BigEndian.PutUint64(reply[protocol.PrefixSize+protocol.ResultsHeaderSize:], uint64(id))
+			if err := client.HandleResults(startTime.Add(elapsed), replicaIndex, reply); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for id := range callCount {
+			client.StartRedemption(startTime, store.RedeemRequest{}, func(error) {})
+			grant(0, 1, id)
+		}
+		var elapsed time.Duration
+		for len(client.Completions) < callCount {
+			if elapsed += step; elapsed%test.answerInterval == 0 && int(elapsed/test.answerInterval) <= test.answerCount {
+				grant(elapsed, 2, int(elapsed/test.answerInterval)-1)
+			}
+			if !client.NextTimeout().After(startTime.Add(elapsed)) {
+				client.HandleTimeout(startTime.Add(elapsed))
+			}
+		}
+		grantCount := len(slices.DeleteFunc(client.Completions, func(done Completion) bool { return done.err != nil }))
+		if grantCount != test.expectedGrants || elapsed != test.expectedEnd {
+			t.Errorf("%s: %d grants after %v, expected %d after %v", name, grantCount, elapsed, test.expectedGrants, test.expectedEnd)
+		}
+	}
+}
+
 // BenchmarkQuorum measures a relay's CPU time per redemption, without TLS and system calls.
 func BenchmarkQuorum(b *testing.B) {
 	client, successCount := New(time.Second, protocol.NewRandomSource(), func(int, []byte) {}), 0
