@@ -119,3 +119,21 @@ connection, so it probably counted the first connection's check. That rule is un
 [A metered backlog](herd-backlog.md) has since lowered this peak.
 For a second, all 32 cores are over 85% busy, with 100 to 170 runnable threads. A relay gets about 2 cores, and its shards wait 60 to 130 ms for one, even without a
 collection. The median resume takes 110 to 170 ms more than its round trip. Nearly all who notice first see a wrong speed. Of the gaps that end after 1,000 ms, nine in ten are on the two slowest links.
+
+## A herd at the store
+In surge-zone on 128 machines, 52,568 viewers lost their relays, and a store replica died with them. 34% of all reconnections were full handshakes, where 1% is the limit. The stores had redeemed 57,163 tickets, and relays had approved 29,603.
+
+| From the replicas' histories | The faster replica | The slower one |
+|---|---|---|
+| First and last of the herd's redemptions, ms after the crash | 200 to 550 | 200 to 800 |
+| Calls in one commit, at the peak | About 2,000 | About 13,000, in 100 ms |
+
+Both worked without a pause, but the slower one answered after up to about 400 ms, and a call had 250. Each failure spent its ticket, and added a handshake and a further call. Resumes now leave within 200 ms of each other, and hedges add a quarter to the calls.
+
+| Option | Outcome |
+|---|---|
+| A deadline of 750 ms for all calls | Each resume would wait that long while two replicas are silent. |
+| Spread the resumes | It delays every crash for the sake of the largest. |
+| **A call waits, up to 750 ms, while two replicas have granted it or keep answering the relay's other pending calls** | Silent replicas still cost 250 ms, and so does one whose every answer is late. |
+
+On another cluster, with the same delay at the stores, 3.2% were full handshakes, and 16% of the quiet machines' viewers noticed, instead of 25. That is one run each. We have no profile of a store in the herd, so its rate of 110,000 to 190,000 calls a second is unexplained.

@@ -1,7 +1,7 @@
 # The collapse of `big-night` on 128 machines
 
 One run of 322572a7 at `fleet`, with 600 relays, 129 origins and 20,000 shows ([its table](where-the-time-goes.md)). It played for 20 s, collapsed in all ten regions, and did not recover.
-[Real processes behind a packet limit](#one-delay-for-all-timeouts) reproduce the collapse. [Later runs](#the-repeated-runs) survived the surge and the zone, and showed three further causes.
+[Real processes behind a packet limit](#one-delay-for-all-timeouts) reproduce the collapse. [Later runs](#the-repeated-runs) survived the surge and the zone, and showed three further causes. With those fixed, [a run on 256 machines](where-the-time-goes.md#big-night-at-fleet-seed-4002) met all required limits.
 
 ## Timeline
 The sources are each machine's progress lines, the first time of each log message at each node, and the final counters of the 570 relays and origins that still answered. There is no time series of any counter, and no profile.
@@ -95,7 +95,7 @@ Each row adds to the one before, and is one run. In the first four, the audience
 We had expected congestion control to relieve the queue. It limits bytes, and a congested link sent twice the packets: audio, notices and each small budget of the pacer left at once.
 
 **The test passed only 1 of its 4 runs.** The old code failed it with 1.37 times the packets, evictions, and all viewers impaired at the end. The new code sent 1.00 to 1.05 times, evicted nobody, and had a clean audit.
-But it recovered after 12 s once, and otherwise needed 26 s or more, where the test allows 20.
+But it recovered after 12 s once, and otherwise needed 26 s or more, where the test allows 20. With [large batches in a late network](#a-queue-tripled-the-packets), it passed 3 of 4.
 
 ### Stolen time and a zone's loss
 big-night's failures [at 14 and 21% steal time](results.md#big-night-and-stolen-time) look like the same loops. The fleet above lost a zone during a surge, while `experiments/stolen-time` took half of each core for 10 s, and then a quarter.

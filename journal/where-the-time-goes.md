@@ -337,8 +337,228 @@ And what makes a cold show's first frame late at 20,000 shows? None of the three
 
 A second cluster, with 15 machines for the stores, asks whether the registry and the failover hold once the voters have machines of their own.
 
+One run each of 20b34c6d. All were `invalid`, because a few generators lagged, and big-night also failed: [fleet-collapse](fleet-collapse.md#the-repeated-runs) has both its runs. The other two are in the next table.
+In many-shows, the taps whose origin and relay were both on machines under 15% steal had a p99 of 577 ms. Those with a slower origin had 786, and were a third of the slowest 1%. So a slow origin is a cause, as we had guessed.
+
 ## At the end of the round, on 256 and 128 machines
 The questions for this cluster: does the target of 400,000 viewers on 1,500 relays still hold, and on how many cores? Does big-night recover from the region's loss with its fixes, on machines that can carry twice the packets?
 Half of the machines then repeat the three runs that have goals.
 
 A last cluster of 128 machines asks whether surge-zone still falls back to full handshakes once a call may wait for a working store.
+
+Each figure is one run, and **every run of this release was `invalid`**: in the last six, on 3 to 19 machines, the generator lagged. No audit found a violation. The machines have 8 cores of an AMD EPYC, and reach each other through tunnels with an MTU of 1,500.
+Runs with 2 Mbit/s used `--gro`. A second figure is for the machines under 15% steal. The runs of 909628e had three to fifteen times the median steal time, so only such second figures compare, and those roughly.
+
+| Run | Commit, seed | First frame p99, ms | Its limit | Notice the crash, % | Full handshakes, % | Relay cores | All nodes' cores | Goal |
+|---|---|---|---|---|---|---|---|---|
+| full-size, `region` | 909628e | 721; 459 | 427 | 17; 4.5 | | 107 | 113 | 450 ms on 60 relay cores |
+| | 20b34c6d, 3001 | 459; 453 | 414 | 3.5; 3.1 | 0.03 | 77 | 84 | |
+| | 7dc3c6ac, 4003 | 592; **451** | 413 | 8.0; 2.3 | 0.08 | **80** | 88 | |
+| full-size, `real` | 97f287a | 452 | | 2.8 | | 267 | 279 | 160 relay cores |
+| | 7dc3c6ac, 4001 | 461; 460 | 414 | 13; 13 | **4.9** | **205** | 218 | |
+| surge-zone, `region` | 909628e | 3,110; 474 | 427 | 23; 9.4 | | 129 | 140 | 470 ms, and 3% notice |
+| | 7dc3c6ac, 4004 | 570; 462 | 414 | 27; 25 | 34 | 111 | 124 | |
+| | 43dceb45, 4006 | 583; 463 | 412 | 21; **16** | **3.2** | 119 | 130 | |
+| many-shows, `shows20000` | 20b34c6d, 3002 | 665; 605 | 291 | 8.6; 7.2 | 0.3 | 66 | 73 | 600 ms on 150 cores |
+| | 7dc3c6ac, 4005 | 777; **707** | 312 | 33; 29 | 0.5 | 69 | 77 | |
+| big-night, `fleet`, 256 machines | 7dc3c6ac, 4002 | 663; 658 | 314 | 31; 31 | | 121 | 149 | Its limits: all 13 required ones are met |
+
+### The main job: full-size at `region`, seed 4003
+
+| Where the time goes, ms | all machines | under 15% steal |
+|---|---|---|
+| Machines; taps; viewers of dead relays | 128; 149716; 14389 | 122; 142529; 13290 |
+| Steal, %: half of the machines, 90%, last | 1.1, 6.3, 67 | 0.9, 4.4, 14 |
+| First frame: p50, p99 | 107, 592 | 107, 451 |
+| Its limit: p50, p99 | 98, 413 | 98, 413 |
+| A machine's own p99: half, 90%, last | 452, 517, 5810 | 452, 478, 609 |
+| Its last first frame after the last tap: half, 90%, last | 238, 407, never | 237, 402, 673 |
+| Resume sent after a relay's death: p50, p99 | 176, 2112 | 172, 345 |
+| Admitted: p50, p99 | 359, 3294 | 353, 652 |
+| From sent to admitted, beyond the round trip: p50, p99 | 119, 847 | 119, 254 |
+| A machine's own p95 admission: half, 90%, last | 450, 567, never | 446, 551, 1108 |
+| Viewers of dead relays who notice, % | 8.0 | 2.3 |
+| Cores: relays, gateways, stores; generator | 80, 5.97, 1.75; 201 | 75.3, 5.62, 1.75; 190 |
+| All nodes: cores; CPU-seconds | 87.7; 7893 | 82.6; 7438 |
+| Between regions, Mbit/s: media, control | 0, 0 | 0, 0 |
+| Media in a region, Mbit/s: between zones, within them | 0, 2164 | 0, 2075 |
+| Control traffic of a relay, kB/s: mean, highest | 50.5, 84.7 | 50.5, 84.7 |
+| Control traffic of a gateway, kB/s: mean, highest | 46.8, 50.2 | 46.8, 50.2 |
+| Control traffic of a store, kB/s: mean, highest | 196, 208 | 196, 208 |
+| Dropped gossip messages | 1641 | 1287 |
+
+| One first frame, mean ms | pass | round trip | jitter, queue, lost requests | keyframe and retries | total | never served % | cold show % | no pass % | redirected or refused % | most common link |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Typical (p45 to p55), all machines | 1.9 | 55 | 14 | 37 | 107 | 0.0 | 0.0 | 0.0 | 0.0 | cell_good 100% |
+| Slowest 1%, all machines | 96 | 139 | 174 | 652 | 1061 | 0.5 | 0.2 | 2.0 | 33 | cell_edge 55% |
+| Typical (p45 to p55), under 15% steal | 1.9 | 55 | 14 | 36 | 107 | 0.0 | 0.0 | 0.0 | 0.0 | cell_good 100% |
+| Slowest 1%, under 15% steal | 2.2 | 199 | 56 | 312 | 569 | 0.0 | 0.3 | 0.0 | 0.0 | cell_edge 99% |
+
+| % of the cores | relays computing | relays in the kernel | gateways | stores | generator | other | stolen | idle | relay threads waiting | disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Joins (0 to 30 s), all machines | 5.0 | 3.1 | 1.0 | 0.0 | 15 | 4.7 | 3.3 | 69 | 4.5 | 0.0 |
+| Joins (0 to 30 s), all machines without relays | 0.0 | 0.0 | 0.0 | 11 | 4.0 | 17 | 4.8 | 63 | 0.0 | 36 |
+| Joins (0 to 30 s), under 15% steal | 5.0 | 3.1 | 1.0 | 0.0 | 15 | 4.9 | 1.9 | 71 | 1.5 | 0.0 |
+| relay_kill (50 to 53 s), all machines | 5.3 | 3.7 | 0.4 | 0.0 | 23 | 6.0 | 3.6 | 61 | 9.4 | 0.0 |
+| relay_kill (50 to 53 s), all machines without relays | 0.0 | 0.0 | 0.0 | 6.6 | 4.1 | 7.7 | 1.9 | 80 | 0.0 | 16 |
+| relay_kill (50 to 53 s), under 15% steal | 5.3 | 3.7 | 0.4 | 0.0 | 23 | 6.3 | 2.0 | 62 | 5.9 | 0.0 |
+| Steady (58 to 90 s), all machines | 4.4 | 3.1 | 0.3 | 0.0 | 22 | 5.2 | 3.5 | 66 | 5.9 | 0.0 |
+| Steady (58 to 90 s), all machines without relays | 0.0 | 0.0 | 0.0 | 5.4 | 3.9 | 6.1 | 1.5 | 83 | 0.0 | 1.4 |
+| Steady (58 to 90 s), under 15% steal | 4.3 | 3.0 | 0.3 | 0.0 | 22 | 5.4 | 1.5 | 67 | 1.6 | 0.0 |
+
+| Why the last were last | taps | first frame p99 | % of the slowest 1% | stolen % | idle % | relay threads waiting % | generator lag p99 | nodes hit by faults |
+|---|---|---|---|---|---|---|---|---|
+| machine 22 | 1196 | 5810 | 46 | 67 | 7.3 | 279 | 610 | 1 |
+| machine 42 | 1200 | 765 | 2.1 | 27 | 38 | 36 | 132 | 1 |
+| machine 89 | 1197 | 604 | 0.9 | 0.5 | 87 | 0.6 | 3 | 0 |
+| machine 117 | 1198 | 609 | 0.9 | 3.1 | 84 | 0.5 | 3 | 0 |
+| machine 3 | 1198 | 595 | 0.8 | 4.4 | 62 | 1.7 | 3.25 | 1 |
+
+**Why the last were last.** On quiet machines the first frame is within 10% of its limit, and the slowest 1% are on the 200 ms link. One machine that lost two thirds of its time had 46% of the slowest first frames.
+Its viewers, whom the generator keeps there, probably also are why all machines together missed the limits of recovery and of stranded viewers.
+
+### The target: full-size at `real`, seed 4001
+402,200 viewers on 1,500 relays, of whom 67% were background viewers.
+
+| Where the time goes, ms | all machines | under 15% steal |
+|---|---|---|
+| Machines; taps; viewers of dead relays | 256; 150174; 11062 | 251; 147134; 11062 |
+| Steal, %: half of the machines, 90%, last | 1.4, 6.3, 35 | 1.3, 5.4, 15 |
+| First frame: p50, p99 | 108, 461 | 108, 460 |
+| Its limit: p50, p99 | 98, 414 | 98, 414 |
+| A machine's own p99: half, 90%, last | 458, 572, 1123 | 458, 527, 1123 |
+| Its last first frame after the last tap: half, 90%, last | 211, 360, 801 | 211, 359, 801 |
+| Resume sent after a relay's death: p50, p99 | 181, 289 | 181, 289 |
+| Admitted: p50, p99 | 522, 1271 | 522, 1271 |
+| From sent to admitted, beyond the round trip: p50, p99 | 276, 812 | 276, 812 |
+| A machine's own p95 admission: half, 90%, last | 862, 942, 1264 | 862, 942, 1264 |
+| Viewers of dead relays who notice, % | 13 | 13 |
+| Cores: relays, gateways, stores; generator | 205, 5.88, 6.66; 384 | 200, 5.75, 6.66; 376 |
+| All nodes: cores; CPU-seconds | 218; 19619 | 213; 19162 |
+| Between regions, Mbit/s: media, control | 1933, 5.94 | 1933, 5.9 |
+| Media in a region, Mbit/s: between zones, within them | 0, 5501 | 0, 5354 |
+| Control traffic of a relay, kB/s: mean, highest | 28, 109 | 28, 109 |
+| Control traffic of a gateway, kB/s: mean, highest | 24, 44.8 | 24, 44.8 |
+| Control traffic of a store, kB/s: mean, highest | 60.4, 170 | 60.4, 170 |
+| Dropped gossip messages | 1394 | 1394 |
+
+| One first frame, mean ms | pass | round trip | jitter, queue, lost requests | keyframe and retries | total | never served % | cold show % | no pass % | redirected or refused % | most common link |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Typical (p45 to p55), all machines | 2.1 | 55 | 14 | 37 | 108 | 0.0 | 0.0 | 0.0 | 0.0 | cell_good 100% |
+| Slowest 1%, all machines | 4.7 | 195 | 59 | 328 | 587 | 0.0 | 0.3 | 0.0 | 1.7 | cell_edge 96% |
+| Typical (p45 to p55), under 15% steal | 2.1 | 55 | 14 | 37 | 108 | 0.0 | 0.0 | 0.0 | 0.0 | cell_good 100% |
+| Slowest 1%, under 15% steal | 3.4 | 197 | 56 | 326 | 583 | 0.0 | 0.3 | 0.0 | 1.0 | cell_edge 97% |
+
+| % of the cores | relays computing | relays in the kernel | gateways | stores | generator | other | stolen | idle | relay threads waiting | disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Joins (0 to 30 s), all machines | 6.4 | 4.1 | 0.4 | 0.0 | 19 | 5.9 | 2.9 | 63 | 3.6 | 0.0 |
+| Joins (0 to 30 s), all machines without relays | 0.0 | 0.0 | 0.0 | 18 | 4.7 | 19 | 4.0 | 55 | 0.0 | 68 |
+| Joins (0 to 30 s), under 15% steal | 6.4 | 4.0 | 0.4 | 0.0 | 19 | 5.9 | 2.5 | 64 | 2.5 | 0.0 |
+| relay_kill (50 to 53 s), all machines | 6.5 | 4.4 | 0.3 | 0.0 | 20 | 5.6 | 2.6 | 64 | 6.5 | 0.0 |
+| relay_kill (50 to 53 s), all machines without relays | 0.0 | 0.0 | 0.0 | 13 | 5.3 | 11 | 4.0 | 67 | 0.0 | 14 |
+| relay_kill (50 to 53 s), under 15% steal | 6.5 | 4.4 | 0.3 | 0.0 | 20 | 5.7 | 2.2 | 64 | 6.1 | 0.0 |
+| Steady (58 to 90 s), all machines | 6.0 | 4.0 | 0.2 | 0.0 | 19 | 5.6 | 2.6 | 65 | 3.4 | 0.0 |
+| Steady (58 to 90 s), all machines without relays | 0.0 | 0.0 | 0.0 | 12 | 5.3 | 10 | 4.5 | 68 | 0.0 | 3.6 |
+| Steady (58 to 90 s), under 15% steal | 6.0 | 4.0 | 0.2 | 0.0 | 19 | 5.6 | 2.1 | 66 | 1.8 | 0.0 |
+
+| Why the last were last | taps | first frame p99 | % of the slowest 1% | stolen % | idle % | relay threads waiting % | generator lag p99 | nodes hit by faults |
+|---|---|---|---|---|---|---|---|---|
+| machine 219 | 602 | 683 | 2.5 | 35 | 29 | 80 | 41.2 | 0 |
+| machine 18 | 603 | 1123 | 1.8 | 0.7 | 41 | 44 | 41.8 | 1 |
+| machine 243 | 593 | 689 | 1.8 | 24 | 47 | 52 | 31 | 0 |
+| machine 151 | 607 | 603 | 0.9 | 5.4 | 78 | 1.1 | 4 | 0 |
+| machine 224 | 591 | 622 | 0.8 | 0.2 | 55 | 0.4 | 3.75 | 0 |
+
+**The target holds for the first frame, and not for the resume:** 4.9% of the reconnections were full handshakes, where 1% is the limit. In the second of the crash, 2,941 viewers joined again and 8,693 resumed.
+That fits [the store's deadline](crash-herd.md#a-herd-at-the-store), which surge-zone showed more clearly. We did not trace it in this run, and did not repeat the run with the fix.
+
+### big-night at `fleet`, seed 4002
+56,150 viewers and 20,000 shows, on 241 machines and 15 for the stores. The limit of a first frame leaves out prepared shows, so the median is below it.
+
+| Where the time goes, ms | all machines | under 15% steal |
+|---|---|---|
+| Machines; taps; viewers of dead relays | 256; 277592; 14467 | 249; 269734; 14243 |
+| Steal, %: half of the machines, 90%, last | 2.0, 8.0, 54 | 2.0, 6.9, 15 |
+| First frame: p50, p99 | 48, 663 | 48, 658 |
+| Its limit: p50, p99 | 116, 314 | 115, 313 |
+| A machine's own p99: half, 90%, last | 569, 945, 1397 | 567, 945, 1397 |
+| Its last first frame after the last tap: half, 90%, last | 130, never, never | 130, never, never |
+| Resume sent after a relay's death: p50, p99 | 171, 1772 | 171, 1769 |
+| Admitted: p50, p99 | 536, 2015 | 534, 2015 |
+| From sent to admitted, beyond the round trip: p50, p99 | 322, 611 | 321, 610 |
+| A machine's own p95 admission: half, 90%, last | 604, 991, 2277 | 604, 991, 2277 |
+| Viewers of dead relays who notice, % | 31 | 31 |
+| Cores: relays, gateways, stores; generator | 121, 17.4, 11.1; 174 | 116, 16.8, 11.1; 168 |
+| All nodes: cores; CPU-seconds | 149; 22379 | 144; 21626 |
+| Between regions, Mbit/s: media, control | 1998, 230 | 1941, 223 |
+| Media in a region, Mbit/s: between zones, within them | 243, 337 | 235, 330 |
+| Control traffic of a relay, kB/s: mean, highest | 93.6, 1345 | 92.8, 1345 |
+| Control traffic of a gateway, kB/s: mean, highest | 46.6, 196 | 47.2, 196 |
+| Control traffic of a store, kB/s: mean, highest | 559, 3670 | 559, 3670 |
+| Dropped gossip messages | 3663 | 3607 |
+
+| One first frame, mean ms | pass | round trip | jitter, queue, lost requests | keyframe and retries | total | never served % | cold show % | no pass % | redirected or refused % | most common link |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Typical (p45 to p55), all machines | 2.6 | 32 | 14 | 6.5 | 56 | 0.0 | 43 | 0.0 | 0.0 | wifi 75% |
+| Slowest 1%, all machines | 29 | 114 | 213 | 779 | 1135 | 3.1 | 78 | 4.1 | 7.5 | cell_edge 35% |
+| Typical (p45 to p55), under 15% steal | 2.6 | 32 | 14 | 6.5 | 55 | 0.0 | 43 | 0.0 | 0.0 | wifi 76% |
+| Slowest 1%, under 15% steal | 28 | 115 | 209 | 776 | 1127 | 3.0 | 78 | 3.9 | 7.4 | cell_edge 35% |
+
+| % of the cores | relays computing | relays in the kernel | gateways | stores | generator | other | stolen | idle | relay threads waiting | disk busy |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Joins (20 to 26 s), all machines | 4.6 | 2.0 | 1.1 | 0.0 | 9.1 | 14 | 4.2 | 65 | 3.5 | 12 |
+| Joins (20 to 26 s), all machines without relays | 0.0 | 0.0 | 0.0 | 11 | 3.3 | 13 | 6.5 | 66 | 0.0 | 46 |
+| Joins (20 to 26 s), under 15% steal | 4.6 | 2.0 | 1.1 | 0.0 | 9.0 | 14 | 3.5 | 66 | 3.1 | 12 |
+| zone_kill (24 to 27 s), all machines | 5.2 | 2.3 | 1.3 | 0.0 | 9.8 | 15 | 4.3 | 63 | 4.6 | 12 |
+| zone_kill (24 to 27 s), all machines without relays | 0.0 | 0.0 | 0.0 | 10 | 3.2 | 13 | 6.4 | 67 | 0.0 | 41 |
+| zone_kill (24 to 27 s), under 15% steal | 5.1 | 2.2 | 1.3 | 0.0 | 9.7 | 15 | 3.4 | 63 | 3.8 | 12 |
+| region_kill (90 to 93 s), all machines | 6.2 | 2.4 | 1.4 | 0.0 | 10 | 15 | 3.0 | 61 | 5.7 | 10 |
+| region_kill (90 to 93 s), all machines without relays | 0.0 | 0.0 | 0.0 | 8.9 | 3.0 | 12 | 3.6 | 73 | 0.0 | 31 |
+| region_kill (90 to 93 s), under 15% steal | 6.2 | 2.4 | 1.3 | 0.0 | 10 | 15 | 2.4 | 62 | 5.0 | 9.9 |
+| Steady (32 to 90 s), all machines | 4.5 | 2.0 | 0.9 | 0.0 | 8.8 | 14 | 3.6 | 66 | 2.8 | 14 |
+| Steady (32 to 90 s), all machines without relays | 0.0 | 0.0 | 0.0 | 9.8 | 3.3 | 12 | 4.1 | 71 | 0.0 | 32 |
+| Steady (32 to 90 s), under 15% steal | 4.4 | 2.0 | 0.9 | 0.0 | 8.8 | 15 | 2.9 | 66 | 2.3 | 13 |
+
+| Why the last were last | taps | first frame p99 | % of the slowest 1% | stolen % | idle % | relay threads waiting % | generator lag p99 | nodes hit by faults |
+|---|---|---|---|---|---|---|---|---|
+| machine 47 | 1059 | 1322 | 2.3 | 15 | 52 | 23 | 111 | 1 |
+| machine 100 | 1326 | 993 | 1.9 | 36 | 33 | 11 | 11 | 5 |
+| machine 29 | 1212 | 964 | 1.7 | 1.9 | 66 | 6.1 | 4 | 5 |
+| machine 80 | 1250 | 951 | 1.6 | 2.2 | 67 | 1.1 | 3.5 | 5 |
+| machine 62 | 1324 | 1291 | 1.6 | 1.8 | 49 | 13 | 23.2 | 0 |
+
+| All machines | Result | Limit |
+|---|---|---|
+| First frame p99, ms: before the surge; in it; until the region's loss | 506; 534; 517 | 750; 900; 1,500 |
+| Recovery p95, ms: the zone; the region; the hosts | 1,820; 2,100; 1,672 | 2,500 (goal **1,500**); 4,000; 3,000 |
+| Stranded viewers; impaired seconds from 30 to 90 s, % | 0.06; 0.52 | 0.3; 1.5 |
+| 747,025 posts: p99 before the surge, ms; first attempts that failed, % | 410; 2.2 | 500; 5 |
+| Webhooks, p95, ms; the slowest reading of all counts, ms | 330; 989 | 5,000; 1,000 |
+
+**The fixes and the doubled machines came together,** so this run does not show that the fixes suffice on 128. The relays' network was rarely late, so it hardly tested the large batches.
+Four of five of the slowest first frames hit a cold show, and 13% a show without an origin, whose host was still failing over.
+
+### many-shows was worse the second time
+In seed 4005, the network of the hosts' region became late 2 s before the crash, by about 100 ms on average, and 1,385 viewers resumed in that second. One machine had lost two thirds of its time throughout.
+The load tool asks the relays for their feeds at about that moment, with 25 MB/s of calls, which the first run had too. Relays in a late network now give their viewers a silence timeout of 700 ms,
+which may be why so many noticed the crash. **We could not separate the machines from the changes.** It missed the limits of impaired seconds, recovery and stranded viewers also on the quiet machines.
+
+## What stands between the system and its limits
+No run met all its goals, so we doubled no load. big-night on half the machines is the closest to that, and there the packet rate of the machines' network broke first.
+
+| Figure | Distance | What is in the way | The measurement |
+|---|---|---|---|
+| First frame of one large show | 1.09 times the limit | The keyframe on the 200 ms link. Only a smaller one helps. | 312 of the slowest 1%'s 569 ms; 291 ms with a ladder |
+| First frame among 20,000 shows | 2.1 to 2.3 times | A cold show waits for its origin, which can be slow or far | 94% of the slowest 1% are cold, and wait 0.7 to 1.1 s for the keyframe |
+| Relay cores | 1.3 times the goal | [The kernel and the cipher](cost-floor.md), and each relay's fixed cost at 270 to 400 viewers | 41% of a relay's time is in the kernel |
+| A zone's herd | Admission takes 420 ms beyond the round trip | One store works off 64,000 redemptions in 0.35 to 0.6 s. Alone, it does 441,000 a second. | [Its history](crash-herd.md#a-herd-at-the-store) |
+| Ends and bans | 19 a second keep each machine's disk 14% busy | Each is a call and an fsync at every relay and gateway | 60 MB/s of calls in big-night |
+| Posts | 5,000 a second fit a quiet leader, and not one on a slow machine | One leader carries all, and never moves | [2.0 to 2.3 cores](registry-at-fleet-size.md#a-queue-before-the-leader) |
+
+### 2,000,000 viewers, as an extrapolation
+Five times the target, in the same ten regions, with 600,000 viewers in the largest.
+
+- **Cores.** Both sizes of full-size took 0.5 relay cores per 1,000 viewers, which gives about 1,000 cores with segmentation offload, and before headroom. Fewer and fuller relays would take less: one with 600 viewers on a core gives 760.
+- **Egress** is 4.4 Tbit/s, which needs about 300 fully used links of 14 Gbit/s. The network sets the number of machines.
+- **The first limit is a region's ticket store.** A zone of the largest region holds 200,000 viewers. At the measured rate, their resumes take 1.3 to 2.3 s, and a call waits for at most 0.75 s. So many would make a full handshake. Smaller regions or a partitioned store would avoid that.
+- **The registry and the routes** grow with the shows and the nodes, and not with the viewers. The 588 relays of the sizing guide are fewer than these runs had.
