@@ -2,7 +2,7 @@
 
 import { Client, type ClientOptions } from "./client.js";
 import { callApp } from "./compatibility.js";
-import { type Connection, StatusError } from "./connection.js";
+import type { Connection } from "./connection.js";
 import type { Cue } from "./cues.js";
 import type { Gateway } from "./gateways.js";
 import { type Guest, GuestGroup } from "./guest-group.js";
@@ -173,12 +173,8 @@ export class Publisher extends Client<PublisherOptions> {
     const parameters: Record<string, string> = {};
     if (this.options.standby) parameters.standby = "true";
     if (this.#established?.reconnectValue) parameters.reconnect = this.#established.reconnectValue;
-    // The first offer has no admission, because the CORS preflight of a gateway of 0.2.0 refuses its header.
-    const admitted = await this.negotiate(parameters).catch((error: unknown) => {
-      const admission = this.#admitted?.admission;
-      if (!admission || !(error instanceof StatusError && error.status === 401)) throw error;
-      return this.negotiate(parameters, { [ADMISSION_HEADER]: admission });
-    });
+    const admission = this.#admitted?.admission;
+    const admitted = await this.negotiate(parameters, admission ? { [ADMISSION_HEADER]: admission } : {});
     this.#admitted = admitted;
     await this.establish(admitted, signal);
     await this.#updateSenders(admitted);

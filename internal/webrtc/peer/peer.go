@@ -54,7 +54,7 @@ type Config struct {
 	RemoteFingerprint Fingerprint
 	// AvoidDuplicateFlights sends each DTLS flight once and retransmits it only after 1 s. It is off
 	// because a lost flight then costs that second. Turn it on for hosts, because a late record
-	// stalls ffmpeg, which an earlier gateway does not identify. See journal/webrtc-handshake.md.
+	// stalls ffmpeg, and we have tested few other encoders. See journal/webrtc-handshake.md.
 	AvoidDuplicateFlights bool
 	// RemoteIsFFmpeg applies the workarounds that ffmpeg.go lists.
 	RemoteIsFFmpeg bool

@@ -1,6 +1,6 @@
 /** The embeddable WHIP publisher. docs/browsers.md describes its use. */
 import { Client, type ClientOptions } from "./client.js";
-import { type Connection } from "./connection.js";
+import type { Connection } from "./connection.js";
 import type { Cue } from "./cues.js";
 import { type Guest } from "./guest-group.js";
 import { type SignaledConnection } from "./signaled-connection.js";

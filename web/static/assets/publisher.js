@@ -13,7 +13,6 @@ var __classPrivateFieldGet = (this && this.__classPrivateFieldGet) || function (
 var _Publisher_instances, _Publisher_tracks, _Publisher_cues, _Publisher_participants, _Publisher_encoderTimer, _Publisher_renewalTimer, _Publisher_admitted, _Publisher_established, _Publisher_backoff, _Publisher_updateSenders;
 import { Client } from "./client.js";
 import { callApp } from "./compatibility.js";
-import { StatusError } from "./connection.js";
 import { GuestGroup } from "./guest-group.js";
 import { HostConnection } from "./host-connection.js";
 import { PublisherCues } from "./publisher-cues.js";
@@ -138,20 +137,14 @@ export class Publisher extends Client {
         void __classPrivateFieldGet(this, _Publisher_instances, "m", _Publisher_updateSenders).call(this).then(() => this.state !== "stopped" && __classPrivateFieldGet(this, _Publisher_tracks, "f").updateStates(frameCount));
     }
     async openConnection(signal) {
-        var _a;
+        var _a, _b;
         const parameters = {};
         if (this.options.standby)
             parameters.standby = "true";
         if ((_a = __classPrivateFieldGet(this, _Publisher_established, "f")) === null || _a === void 0 ? void 0 : _a.reconnectValue)
             parameters.reconnect = __classPrivateFieldGet(this, _Publisher_established, "f").reconnectValue;
-        // The first offer has no admission, because the CORS preflight of a gateway of 0.2.0 refuses its header.
-        const admitted = await this.negotiate(parameters).catch((error) => {
-            var _a;
-            const admission = (_a = __classPrivateFieldGet(this, _Publisher_admitted, "f")) === null || _a === void 0 ? void 0 : _a.admission;
-            if (!admission || !(error instanceof StatusError && error.status === 401))
-                throw error;
-            return this.negotiate(parameters, { [ADMISSION_HEADER]: admission });
-        });
+        const admission = (_b = __classPrivateFieldGet(this, _Publisher_admitted, "f")) === null || _b === void 0 ? void 0 : _b.admission;
+        const admitted = await this.negotiate(parameters, admission ? { [ADMISSION_HEADER]: admission } : {});
         __classPrivateFieldSet(this, _Publisher_admitted, admitted, "f");
         await this.establish(admitted, signal);
         await __classPrivateFieldGet(this, _Publisher_instances, "m", _Publisher_updateSenders).call(this, admitted);
