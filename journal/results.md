@@ -783,3 +783,20 @@ Cost, with `--gro`, the [longest pause of 112 ms](recovery-timing.md#the-longest
 | Marketplace, viewers per core | 672, 667, 613 | 920, 918, 861 | 1.37 to 1.40 | 2, **missed** |
 | Joins a second at saturation | 2,410, 2,514, 2,250 | 2,864, 2,971, 2,675 | 1.18 to 1.19 | 1.5, **missed** |
 | µs per resume | 1,198, 1,147, 1,182 | 1,049, 1,005, 1,299 | 0.88 to 1.10 | 0.65, **missed** |
+
+## Final runs
+
+`cores32` on an AMD EPYC, one scenario at a time, and each seed once. No run was repeated or left out. Bold figures miss a goal.
+
+On 7730276c, every run was valid (lag at most 4 ms) and passed, without a safety violation or a corrupt frame.
+
+| Scenario, seeds | Steal, % | Figures (goal) |
+|---|---|---|
+| big-night, 5001, 5004, 5007 | 0.1, 0.1, 0.1 | Recovery p95 **1,638, 1,738, 1,717** ms after the zone's loss (1,500), and 1,853, 1,606, 1,714 after the region's (4,000). 33, 30, 40% notice the first, and 84, 82, 48% the second. Impaired 0.06, 0.05, 0.05% (1.5). |
+| region-loss, 5002, 5005, 5008 | 0.1, 0.0, 0.0 | Recovery p95 981, 1,084, 885 ms (1,200). 17, 26, 17% notice. First frame in the dead region: p50 251, **860**, 268 ms (500), p95 509, 1,301, 521 (1,500). |
+| showtime, 5003 | 0.6 | First frame p99 451 ms (470), smooth start p95 422 ms, live delay p95 **1,013** ms (1,000) |
+| fast-start, 5006 | 5.3 | First frame p99 **291** ms (280), settled p50 142 ms (150) and p95 382 (450) |
+| join-storm, 5009 | 0.1 | 100% admitted, with 2,683 refusals. Admitted first frame p99 656 ms (1,500), answer p99 344 ms (500) |
+| join-overload, 5010 | 0.2 | **61.8%** admitted (90), admitted first frame p99 688 ms (1,000), bystanders' impaired seconds 0.05% (1) |
+
+The slow first frames of region-loss with seed 5005 were not investigated. 909628e did not run beside these. In earlier runs it admitted 42% and [52.1%](#alternating-with-909628e) in join-overload.
