@@ -206,6 +206,24 @@ tightened before the runs above were checked.
 - Browsers, WHEP, ingest, `mobile`, TCP, simulcast, standbys, audio content, live HLS, thumbnails and S3.
 - Wrong clocks, key rotation, damaged disks, one-way partitions, the recovery of a lost majority, and the end of an unreachable region's shows after 10 minutes.
 
+## Repeated on d6bf2316
+A store call [can now wait up to 750 ms](crash-herd.md), so another model ran the unchanged checker with three new seeds, 201 to 203, once each. They had 84 faults, and evidence for every check.
+**110 of the 115 checks had no violation, P1 to P5 among them, and 5 had 23 in all,** so each run failed. No resume or ticket request failed where the checks expect a quorum.
+
+| Violations | Seeds | What happened | Cause |
+|---|---|---|---|
+| 16 | 202 | **New:** a valid pass got no early media. | The show's origin had moved to the other region, which was then cut off. Passes got cached media for 16 s, nothing for 50 s, and media again when the partition healed. The check assumes a reachable origin. |
+| 1 | 203 | **New:** a viewer made a second full handshake, without a fault. | Its relay was silent 166 ms after the join, in the workload's first second. Two other joins there got their tickets only after it had left, so it probably had none. The silence is unexplained, and ended before any store call's deadline. |
+| 4 | All | A publisher gave no `show.live`. | As above: a region that was cut off, and a name that had had another publisher |
+| 1 | 203 | A viewer's video went back by one frame, to a keyframe. | As above: a partition healed while the show had two hosts |
+| 1 | 202 | A recording lacks the last frame before `/end`. | As above |
+
+None of these is fixed. Two exceptions for missing events remain wider than the manual: any publisher in the larger region counts as cut off during a zone's partition, and an origin's death
+within 2 s of the start counts as preceding the first report. They excused 12 publishers in these runs, of which one had no event.
+
+With two stores paused, or one paused and one killed, a resume got `no_quorum` after 251 to 252 ms, and the viewer joined anew. With two killed, it took 1 to 2 ms. Each case ran three times.
+At 2,000 issues a second, no call took over 253 ms while two stores were paused.
+
 ## The check of cues was wrong
 The previous checker expected a cue at each viewer that had fired another cue on a frame *captured* from 4 s after the confirmation to 1 s before the expiry.
 A joiner can get such a frame from a cache after the expiry, and must then not fire the cue.
