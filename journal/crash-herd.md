@@ -137,3 +137,5 @@ Both worked without a pause, but the slower one answered after up to about 400 m
 | **A call waits, up to 750 ms, while two replicas have granted it or keep answering the relay's other pending calls** | Silent replicas still cost 250 ms, and so does one whose every answer is late. |
 
 On another cluster, with the same delay at the stores, 3.2% were full handshakes, and 16% of the quiet machines' viewers noticed, instead of 25. That is one run each. We have no profile of a store in the herd, so its rate of 110,000 to 190,000 calls a second is unexplained.
+
+A relay can now hold a resume for 1,250 ms, and a viewer sends its next after 750. That may be a part of the 3.2%. We left it, because a longer wait would delay every viewer whose target has died.
