@@ -340,7 +340,7 @@ A second cluster, with 15 machines for the stores, asks whether the registry and
 One run each of 20b34c6d. All were `invalid`, because a few generators lagged, and big-night also failed: [fleet-collapse](fleet-collapse.md#the-repeated-runs) has both its runs. The other two are in the next table.
 In many-shows, the taps whose origin and relay were both on machines under 15% steal had a p99 of 577 ms. Those with a slower origin had 786, and were a third of the slowest 1%. So a slow origin is a cause, as we had guessed.
 
-## At the end of the round, on 256 and 128 machines
+## With the fixes for the fleet, on 256 and 128 machines
 The questions for this cluster: does the target of 400,000 viewers on 1,500 relays still hold, and on how many cores? Does big-night recover from the region's loss with its fixes, on machines that can carry twice the packets?
 Half of the machines then repeat the three runs that have goals.
 
