@@ -800,3 +800,16 @@ On 7730276c, every run was valid (lag at most 4 ms) and passed, without a safety
 | join-overload, 5010 | 0.2 | **61.8%** admitted (90), admitted first frame p99 688 ms (1,000), bystanders' impaired seconds 0.05% (1) |
 
 The slow first frames of region-loss with seed 5005 were not investigated. 909628e did not run beside these. In earlier runs it admitted 42% and [52.1%](#alternating-with-909628e) in join-overload.
+
+764bc47f adds the store's wait for replicas that have a queue. On it too, every run was valid (lag at most 4 ms) and passed, without a safety violation or a corrupt frame. Steal time was under 0.1%.
+
+| Scenario, seed | Notice the crash, % | Figures (goal) |
+|---|---|---|
+| split-ownership, 5011 | 5.6 | Recovery p99 1,081 ms (3,000), stale send p99 **543** ms (200) |
+| auction, 5012 | **7.4** (5) | Live delay p95 470 ms (500), 98% on the deadline (92), impaired 0.45% (0.5) |
+| zone-loss, 5013 | 2.0 (5) | First frame p99 in the loss 613 ms (750), full handshakes 0.46% (1) |
+| many-shows, 5014 | 1.5 (5) | First frame p99 396 ms (600), and p50 of cold shows **156** ms (150) |
+| surge-zone, 5015 | 1.0 (2.5) | First frame p99 449 ms (500) |
+| crash-herd, 5016 | 5.4 (10) | A herd of 6,000. Recovery p99 0 ms (1,000), full handshakes 0.28% (1) |
+| slow-relays, 5017 | | In the fault: impaired 0.45% (0.75), first frame p99 496 ms (500) |
+| experience, 5018 | 1.3 (3) | Impaired up to second 65 0.12% (1), settled p50 **301** ms (300) and p95 **1,353** (1,000), `reconnect_pct` in the pause **99** (10) |
