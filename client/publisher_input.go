@@ -26,6 +26,8 @@ type trackClock struct {
 	frameCount int
 	// latest was accepted. outlier is the previous frame if that was refused for its jump, and otherwise zero.
 	latest, outlier clockReading
+	// reference is the accepted frame that was written soonest after its capture. A later one may have waited in a pause.
+	reference clockReading
 }
 
 type clockReading struct {
@@ -42,14 +44,17 @@ func (r clockReading) measureJump(earlier clockReading) time.Duration {
 func (c *trackClock) advance(captureTime time.Duration) error {
 	reading, outlier := clockReading{captureTime, time.Now()}, c.outlier
 	c.outlier = clockReading{}
-	switch jump := reading.measureJump(c.latest); {
-	case c.frameCount == 0:
-	case c.frameCount == 1 && jump < -maxClockJump && captureTime < c.latest.captureTime: // The first frame was the outlier.
+	switch jump := reading.measureJump(c.reference); {
+	case c.frameCount == 0,
+		c.frameCount == 1 && jump < -maxClockJump && captureTime < c.latest.captureTime: // The first frame was the outlier.
+		c.reference = reading
 	case captureTime <= c.latest.captureTime:
 		return fmt.Errorf("captureTime is %v, expected more than the previous %v", captureTime, c.latest.captureTime)
 	case jump > maxClockJump && (outlier.writeTime.IsZero() || reading.measureJump(outlier).Abs() > maxClockJump):
 		c.outlier = reading
 		return fmt.Errorf("captureTime is %v, which has jumped ahead by %v, expected at most %v", captureTime, jump, maxClockJump)
+	case jump > 0:
+		c.reference = reading
 	}
 	c.frameCount, c.latest = c.frameCount+1, reading
 	return nil

@@ -162,6 +162,7 @@ func TestOneWrongCaptureTimeDoesNotBlockItsTrack(t *testing.T) {
 		"a lasting jump":      {[]time.Duration{0, 0, hour, hour, hour}, 2},
 		"a small jump":        {[]time.Duration{0, 0, time.Second, time.Second}, -1},
 		"an outlier backward": {[]time.Duration{0, 0, -hour, 0}, 2},
+		"a frame that waited": {[]time.Duration{0, 0, -4 * time.Second, 0, hour}, 4},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			options := newPublisherOptions()

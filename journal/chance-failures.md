@@ -67,3 +67,8 @@ Afterwards, none of 48 runs failed. In 5 of them, the first packet arrived after
 
 ## A full uplink
 `TestFleetFitsAFullUplink/share=0.9` failed in 2 of about 300 runs. We blamed the uplink's first measurement, but the one recorded failure had its second overload in the [ninth second](full-uplink.md#later-bursts).
+
+## A paused publisher exited
+`TestBackendGetsEachEventOfADeadOriginWhosePublisherReturnsLate` failed in one of three full runs, and in none of 48 alone. By the log, `liverelay publish` exited because a capture time had "jumped ahead" by the length of its pause.
+The SDK compared each capture time with the previous frame's. If the pause falls between a frame's capture and its write, that frame is late, and the next looks early. An app that is suspended can do the same.
+The comparison is now with the frame that was written soonest after its capture. The case "a frame that waited" of `TestOneWrongCaptureTimeDoesNotBlockItsTrack` fails without that.
