@@ -39,6 +39,7 @@ func TestColdStartPlaysAndKeepsRevocations(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := startSDKCluster(t, nil)
+			cluster.waitForOrigin("") // A publisher whose first request reaches no gateway exits.
 			revokedToken := signToken(t, cluster.Cluster, sdkShow, auth.RoleViewer)
 			cluster.callAdmin(http.MethodPost, "/v1/revocations", map[string]string{"token": revokedToken})
 			cluster.restartNodes(test.runningNames, test.downNames)
