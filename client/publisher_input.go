@@ -18,6 +18,8 @@ const (
 	maxAudioPacketSize = 1150
 	// A capture time that advances by maxClockJump more than the real time is an outlier, until the next one confirms it.
 	maxClockJump = 2 * time.Second
+	// A lag that lasts for over maxLateFrameCount frames is the capture clock's, and not that of frames that have waited.
+	maxLateFrameCount = 10
 )
 
 // trackClock checks the capture times of one track. mutex also keeps the track's frames in that order.
@@ -26,8 +28,9 @@ type trackClock struct {
 	frameCount int
 	// latest was accepted. outlier is the previous frame if that was refused for its jump, and otherwise zero.
 	latest, outlier clockReading
-	// reference is the accepted frame that was written soonest after its capture. A later one may have waited in a pause.
-	reference clockReading
+	// reference precedes the latest lateFrameCount frames, which may have waited in a pause.
+	reference      clockReading
+	lateFrameCount int
 }
 
 type clockReading struct {
@@ -47,14 +50,16 @@ func (c *trackClock) advance(captureTime time.Duration) error {
 	switch jump := reading.measureJump(c.reference); {
 	case c.frameCount == 0,
 		c.frameCount == 1 && jump < -maxClockJump && captureTime < c.latest.captureTime: // The first frame was the outlier.
-		c.reference = reading
+		c.reference, c.lateFrameCount = reading, 0
 	case captureTime <= c.latest.captureTime:
 		return fmt.Errorf("captureTime is %v, expected more than the previous %v", captureTime, c.latest.captureTime)
 	case jump > maxClockJump && (outlier.writeTime.IsZero() || reading.measureJump(outlier).Abs() > maxClockJump):
 		c.outlier = reading
 		return fmt.Errorf("captureTime is %v, which has jumped ahead by %v, expected at most %v", captureTime, jump, maxClockJump)
-	case jump > 0:
-		c.reference = reading
+	case jump > -maxClockJump || c.lateFrameCount == maxLateFrameCount:
+		c.reference, c.lateFrameCount = reading, 0
+	default:
+		c.lateFrameCount++
 	}
 	c.frameCount, c.latest = c.frameCount+1, reading
 	return nil

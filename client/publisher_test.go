@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -162,6 +163,7 @@ func TestOneWrongCaptureTimeDoesNotBlockItsTrack(t *testing.T) {
 		"a lasting jump":      {[]time.Duration{0, 0, hour, hour, hour}, 2},
 		"a small jump":        {[]time.Duration{0, 0, time.Second, time.Second}, -1},
 		"an outlier backward": {[]time.Duration{0, 0, -hour, 0}, 2},
+		"a lasting lag":       {slices.Concat([]time.Duration{0, 0}, slices.Repeat([]time.Duration{-4 * time.Second}, 11), []time.Duration{0}), 13},
 		"a frame that waited": {[]time.Duration{0, 0, -4 * time.Second, 0, hour}, 4},
 	} {
 		synctest.Test(t, func(t *testing.T) {

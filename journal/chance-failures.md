@@ -71,8 +71,12 @@ Afterwards, none of 48 runs failed. In 5 of them, the first packet arrived after
 ## A paused publisher exited
 `TestBackendGetsEachEventOfADeadOriginWhosePublisherReturnsLate` failed in one of three full runs, and in none of 48 alone. By the log, `liverelay publish` exited because a capture time had "jumped ahead" by the length of its pause.
 The SDK compared each capture time with the previous frame's. If the pause falls between a frame's capture and its write, that frame is late, and the next looks early. An app that is suspended can do the same.
-The comparison is now with the frame that was written soonest after its capture. The case "a frame that waited" of `TestOneWrongCaptureTimeDoesNotBlockItsTrack` fails without that.
+The comparison now skips up to 10 frames that are over 2 s late. Skipping all of them would let an outlier pass after a lasting lag. The case "a frame that waited" of `TestOneWrongCaptureTimeDoesNotBlockItsTrack` fails without that.
 
 ## A cold start before the first offer
 Two cases of `TestColdStartPlaysAndKeepsRevocations` failed in one full run. The test had killed the gateway before the publisher's first request, and the command then exits, as the manual says.
 The test now waits until the show has an origin. Its faults, limits and assertions are the same.
+
+## Two failures in one full run, not fixed
+- `TestSmallShowSurvivesItsOnlyRemoteRoot`: the machine stalled repeatedly, and a relay moved its viewer before the test's fault, which counts as a reconnection. The likely cause is that [a stalling relay moves all viewers](slow-machines.md), also if its neighbors share its machine.
+- `TestChromiumsPixelsAndTheSDKMeetTheDeadline`: Chromium played steadily at 1,189 ms instead of 1,400, where 200 ms are allowed. We did not find the cause.
